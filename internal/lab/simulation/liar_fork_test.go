@@ -81,7 +81,7 @@ func TestALeaderThatForksItsLogLosesNoBallot(t *testing.T) {
 }
 
 // certifyWithStolenKey has the liar prove its altered entries to one follower. It signs for the other
-// follower too, so the office has a lying majority.
+// follower too, so the office has a lying majority. Followers check the keepers' reports, so it has their keys as well.
 func (l *liar) certifyWithStolenKey(victim, robbed int) {
 	keys := chain.NewKeys(l.s.Manifest, leaf, l.s.Federation.Secrets[leaf][l.id.Replica])
 	heads := []chain.Head{{}} // of the victim's log, by index
@@ -99,7 +99,12 @@ func (l *liar) certifyWithStolenKey(victim, robbed int) {
 		}
 		head := heads[m.GetCommit()]
 		ack := witness.SignAck(l.s.Federation.Signer(leaf, robbed), head, 0)
-		m.Context = witness.Certificate{Head: head, Word: witness.SignCounted(l.signer, head), Acks: []witness.SignedAck{ack}}.Append(m.Context)
+		c := witness.Certificate{Head: head, Word: witness.SignCounted(l.signer, head), Acks: []witness.SignedAck{ack}}
+		for place, id := range l.s.Manifest.Witnesses(leaf) {
+			report := witness.SignReport(l.s.Federation.Signer(id.Office, id.Replica), leaf, witness.Report{Term: head.Term, Head: head})
+			c.Reports = append(c.Reports, witness.KeeperReport{Keeper: place, Report: report})
+		}
+		m.Context = c.Append(m.Context)
 	})
 }
 

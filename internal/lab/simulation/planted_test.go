@@ -50,6 +50,8 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/witness/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
 	}, {
+		"internal/node/witness/waiver.go", "len(j.Panel) != 4", "@ && !BUG",
+	}, {
 		"internal/node/witness/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.

@@ -37,7 +37,11 @@ func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Posi
 
 // lightCertificate is for what every replica has synced. That outlasts any one old disk, so a shallow note is enough.
 func (r *Replica) lightCertificate() (c witness.Certificate, ok bool) {
-	index := min(r.signedByAll(), r.lastWritten(witness.Shallow, func(s *panelist) disklog.Position { return s.holds }))
+	held := func(s *panelist) disklog.Position { return s.holds }
+	if r.judge().ChecksKeepers() {
+		held = r.reported
+	}
+	index := min(r.signedByAll(), r.lastWritten(witness.Shallow, held))
 	if index <= r.consent.witnessedIndex {
 		return c, false
 	}
@@ -52,8 +56,23 @@ func (r *Replica) lightCertificate() (c witness.Certificate, ok bool) {
 		c.Acks = append(c.Acks, ack)
 	}
 	c.Head, c.Incarnation = r.log.head(index), r.incarnation
+	if r.judge().ChecksKeepers() && !r.addReports(&c) {
+		return c, false
+	}
 	c.Word = witness.SignCounted(r.signer, c.Head)
 	return c, true
+}
+
+// addReports adds the keepers' reports to a light certificate, or else a waiver.
+func (r *Replica) addReports(c *witness.Certificate) bool {
+	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
+	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return r.panel.members.IsWeighty(r.log.lists, keepers) })
+	if waiver := r.waiver(); !ok && waiver != nil {
+		c.Acks = append(c.Acks, *waiver)
+		return true
+	}
+	c.Reports = r.reportsOf(needed)
+	return ok
 }
 
 // strictCertificate is for what only a majority has synced.

@@ -38,6 +38,7 @@ type forger struct {
 	acks    map[chain.Head]map[int]witness.SignedAck
 	votes   map[uint64][]witness.Vote
 	reports []witness.KeeperReport
+	waivers []witness.SignedAck
 }
 
 type link struct {
@@ -104,6 +105,9 @@ func (l *forger) hear(e world.Event) {
 			l.reports = append(l.reports, witness.KeeperReport{Keeper: place, Report: *a.Report})
 		}
 		return
+	}
+	if kindWaiver := byte(14); e.Message == host.KindReplica && e.Body[1] == kindWaiver {
+		l.waivers = []witness.SignedAck{{Replica: e.Machine.Replica, Signature: sig.Signature(e.Body[len(e.Body)-len(sig.Signature{}):])}}
 	}
 	m := raftMessage(e)
 	if len(m.GetContext()) == 0 || m.GetType() != pb.MsgVoteResp && m.GetType() != pb.MsgAppResp {
@@ -230,8 +234,10 @@ func (l *forger) certificates(head chain.Head) []witness.Certificate {
 		forgedStrict.Reports = append(forgedStrict.Reports, witness.KeeperReport{Keeper: place, Report: report})
 	}
 	strict := witness.Certificate{Head: head, Reports: l.reportsThat(func(r witness.Report) bool { return r.Head == head })}
-	if light.Acks = l.sortedAcksOf(head); len(light.Acks) == len(l.machines) {
-		return []witness.Certificate{light, strict, forgedLight, forgedStrict}
+	if light.Acks, light.Reports = l.sortedAcksOf(head), strict.Reports; len(light.Acks) == len(l.machines) {
+		waived := light // by a peer if it has a waiver, and by itself
+		waived.Acks = slices.Concat(light.Acks[1:], l.waivers, []witness.SignedAck{witness.SignWaiver(l.signer, head.Term)})
+		return []witness.Certificate{light, strict, waived, forgedLight, forgedStrict}
 	}
 	return []witness.Certificate{strict, light, forgedLight, forgedStrict}
 }

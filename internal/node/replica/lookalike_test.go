@@ -42,6 +42,17 @@ func TestNoEntryRestsOnAKeeperOfficeThatAStartSkips(t *testing.T) {
 	g.expectRebuild(10 * time.Second)
 }
 
+// With four keepers the followers check no reports on the light path, so only the leader sees to that.
+func TestNoEntryRestsOnAKeeperOfficeOfFourThatAStartSkips(t *testing.T) {
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	g.commit("a")
+	cutPower(g.witnesses[:6]...)
+	g.keepBusy(10 * time.Second)
+	g.Run(15 * time.Second)
+	g.offerBehindAPowerCut(g.witnesses[6:9], g.witnesses[:6])
+	g.expectRebuild(10 * time.Second)
+}
+
 // The same holds for the replicas of one keeper office, of which only one is restored.
 func TestNoEntryRestsOnAKeeperThatAStartSkips(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))

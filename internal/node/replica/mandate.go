@@ -34,7 +34,7 @@ func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
 	reporters := r.panel.those(func(s *panelist) bool { return s.report.Term == t.term })
 	mandateOf := func(keepers smallset.Set) witness.Mandate {
-		return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers)}
+		return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers), Waiver: r.waiver()}
 	}
 	needed, ok := r.fewestReports(reporters, func(keepers smallset.Set) bool { return r.judge().Suffices(mandateOf(keepers), log, t.term) })
 	if !ok {

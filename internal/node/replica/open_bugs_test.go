@@ -105,7 +105,6 @@ func TestRestoreIsNoticedBesideThreeOfSixKeepersThatAnOrderGaveUp(t *testing.T) 
 
 // The leader says that keepers hold an entry which they never got. Then one follower is away, and the other is put back to before it.
 func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"x\"")
 	l := newForger(t, 1, federations[3])
 	rewind, base := backUp(l.machines[2]), l.turn()
 	x := l.write(base, "x")

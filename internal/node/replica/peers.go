@@ -33,6 +33,7 @@ const (
 	kindPoll     = 11 // has the last fetch been answered?
 	kindPolled   = 12 // it has, or it never came
 	kindSyncing  = 13 // only a header: the sender has no leader, and its vote may be waiting for its disk
+	kindWaiver   = 14
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -218,6 +219,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	case kindBeat:
 		r.receiveBeat(from)
 		return in.Done()
+	case kindWaiver:
+		return r.receiveWaiver(from, in)
 	case kindHandover:
 		return r.receiveHandover(from, in)
 	case kindPoll, kindPolled:

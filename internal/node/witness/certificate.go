@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/smallset"
@@ -24,9 +25,9 @@ type Certificate struct {
 
 	Word        sig.Signature
 	Incarnation uint64      // of the leader
-	Acks        []SignedAck // each for the head or a later entry of its term
+	Acks        []SignedAck // each for the head or a later entry of its term, or a waiver; there are none in a strict certificate
 
-	Reports []KeeperReport // likewise; there are none in a light certificate
+	Reports []KeeperReport // likewise. A light certificate has them too, if [Judge.ChecksKeepers]
 }
 
 // SignCounted gives a leader's word that enough keepers hold a head which every replica has synced.
@@ -66,7 +67,7 @@ func (j Judge) CheckCertificate(log Log, c Certificate, firstHand smallset.Set) 
 	switch {
 	case !log.has(c.Head):
 		return fmt.Errorf("a certificate is for another log: %w", ErrUnproven)
-	case len(c.Reports) > 0:
+	case len(c.Acks) == 0:
 		return j.checkStrict(log, c)
 	default:
 		return j.checkLight(log, c, firstHand)
@@ -97,7 +98,10 @@ func (j Judge) checkLight(log Log, c Certificate, agreed smallset.Set) error {
 	if agreed.Len() < j.replicas() {
 		return fmt.Errorf("a certificate lacks a replica: %w", ErrUnproven)
 	}
-	return nil
+	if !j.ChecksKeepers() || slices.ContainsFunc(c.Acks, func(w SignedAck) bool { return j.IsWaiver(w, c.Head.Term, leader) }) {
+		return nil
+	}
+	return j.checkHolders(log, c, j.Panel.IsWeighty)
 }
 
 // isCoveredBy reports whether a head on the same chain is the certificate's, or a later one of its term.
@@ -111,6 +115,10 @@ func (c Certificate) isBorneOutBy(log Log, report Report) bool {
 }
 
 func (j Judge) checkStrict(log Log, c Certificate) error {
+	return j.checkHolders(log, c, func(lists Lists, holders smallset.Set) bool { return j.Panel.RuleFor(lists).IsWritten(holders, Deep) })
+}
+
+func (j Judge) checkHolders(log Log, c Certificate, areEnough func(Lists, smallset.Set) bool) error {
 	holders, err := j.checkReports(c.Reports, func(report Report) bool { return c.isBorneOutBy(log, report) })
 	if err != nil {
 		return err
@@ -118,7 +126,7 @@ func (j Judge) checkStrict(log Log, c Certificate) error {
 	// The leader may have gone by lists beyond the head. If there is one, it asks for more. If there
 	// are more, the second shows that the first has counted, and with it the head.
 	for _, lists := range []Lists{log.Lists.UpTo(c.Head.Index), log.Lists} {
-		if j.Panel.RuleFor(lists).IsWritten(holders, Deep) {
+		if areEnough(lists, holders) {
 			return nil
 		}
 	}

@@ -61,17 +61,27 @@ type Mandate struct {
 	Leader  int
 	Votes   []Vote
 	Reports []KeeperReport
+	// Waiver, unless it is nil, lets the votes of all replicas do without reports.
+	Waiver *SignedAck
 }
 
 func isMandate(data []byte) bool { return len(data) > 1 && data[0] == mandateMark }
 
 // Entry returns the data of the entry.
 func (m Mandate) Entry() []byte {
-	return appendReports(wire.AppendList(wire.AppendU8([]byte{mandateMark}, m.Leader), m.Votes, AppendVote), m.Reports)
+	b := appendReports(wire.AppendList(wire.AppendU8([]byte{mandateMark}, m.Leader), m.Votes, AppendVote), m.Reports)
+	if m.Waiver != nil {
+		b = appendAck(b, *m.Waiver)
+	}
+	return b
 }
 
 func readMandate(in *wire.Reader) Mandate {
-	return Mandate{Leader: in.U8(), Votes: wire.ReadList(in, federation.MaxReplicas, ReadVote), Reports: readReports(in)}
+	m := Mandate{Leader: in.U8(), Votes: wire.ReadList(in, federation.MaxReplicas, ReadVote), Reports: readReports(in)}
+	if in.Len() > 0 {
+		m.Waiver = new(readAck(in))
+	}
+	return m
 }
 
 // backs reports whether a keeper's report is for a claim to the term that is to follow a log.
@@ -91,11 +101,16 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 	}
 	voters := sortVoters(m.Votes, log, noted)
 	rule, majority := j.Panel.RuleFor(log.Lists), majorityOf(j.replicas())
+	isUnanimous := voters.covered.Len() == j.replicas()
+	isDeep := func(list Absence, holders smallset.Set) bool { return j.Panel.isWrittenBy(list, holders, Deep) }
 	switch {
-	case voters.covered.Len() == j.replicas():
+	case j.ChecksKeepers() && (m.Waiver == nil || !isUnanimous) && leavesQuorum(m.Reports, log, term, j.Panel.isWeighty):
+		// An entry may have counted that the honest voters have lost with their disks.
+		return false
+	case isUnanimous:
 		// Whatever has counted is in an honest replica's log.
 		return true
-	case j.Panel.leavesDeepQuorum(m.Reports, log, term):
+	case leavesQuorum(m.Reports, log, term, isDeep):
 		// An entry may have counted on the strict path, with only the liar among these voters.
 		return false
 	case (voters.covered | voters.outsigned).Len() >= majority:
@@ -137,11 +152,11 @@ func sortVoters(votes []Vote, log Log, noted uint64) (voters sortedVoters) {
 	return voters
 }
 
-// leavesDeepQuorum reports whether the keepers that do not back a claim could have made an entry count that its log lacks.
+// leavesQuorum reports whether the keepers that do not back a claim could have made an entry count that its log lacks.
 // That asks less of the backers than being a deep quorum. If a liar has split the keepers between two chains, one side passes.
 //
 // A chain with the log's last list needs a quorum by that list, and any other chain one by the list before.
-func (p Panel) leavesDeepQuorum(reports []KeeperReport, log Log, term uint64) bool {
+func leavesQuorum(reports []KeeperReport, log Log, term uint64, isQuorum func(Absence, smallset.Set) bool) bool {
 	list := log.Lists.Last().Index
 	mayHaveList, mayLackList := ^smallset.Set(0), ^smallset.Set(0)
 	for _, r := range reports {
@@ -157,7 +172,7 @@ func (p Panel) leavesDeepQuorum(reports []KeeperReport, log Log, term uint64) bo
 		}
 	}
 	leftOut := log.Lists.LeftOut()
-	return p.isWrittenBy(leftOut.Last, mayHaveList, Deep) || p.isWrittenBy(leftOut.Before, mayLackList, Deep)
+	return isQuorum(leftOut.Last, mayHaveList) || isQuorum(leftOut.Before, mayLackList)
 }
 
 func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
@@ -165,6 +180,9 @@ func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
 		if err := j.CheckVote(v, term, m.Leader); err != nil {
 			return err
 		}
+	}
+	if m.Waiver != nil && !j.IsWaiver(*m.Waiver, term, m.Leader) {
+		return fmt.Errorf("the order of term %d: %w", term, ErrUnproven)
 	}
 	_, err := j.checkReports(m.Reports, func(report Report) bool { return report.Term == term })
 	if err == nil && !j.Suffices(m, log, term) {

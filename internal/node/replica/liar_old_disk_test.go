@@ -1,0 +1,208 @@
+package replica_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/base/smallset"
+	"referendum/internal/lab/known"
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/chain"
+	"referendum/internal/node/witness"
+)
+
+// Replica 0 lies, and one of its peers is restored. journal/liar-beside-an-old-disk.md says why the marked tests cannot pass.
+
+// hideAnEntry has the liar save an entry with replica 2 and the far keepers. Those keepers then fail, and replica 2 is put back to before
+// the entry. It returns the log's end as both honest replicas now have it.
+func (l *forger) hideAnEntry(far []*world.Machine) chain.Head {
+	rewind, base := backUp(l.machines[2]), l.turn()
+	if l.press(l.write(base, "hidden"), 2, far); !l.isCommitted("hidden") {
+		l.t.Fatal("the first entry has not counted")
+	}
+	cutPower(far...)
+	l.liarHidesEntries = true
+	rewind()
+	l.Run(200 * time.Millisecond)
+	return base
+}
+
+// saveWithAll has both followers and the near keepers take an entry behind another.
+func (l *forger) saveWithAll(prev chain.Head, near []*world.Machine) {
+	next := l.write(prev, "in its place")
+	l.show(next, 2)
+	l.press(next, 1, near)
+}
+
+// An office that lacks a replica saves an entry at its parent and one more of four keepers. The liar has only left that replica out.
+func TestLiarForksNothingBetweenTheHalvesOfFourKeepers(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
+	l := newForger(t, 1, fourWitnessOffices)
+	l.saveWithAll(l.hideAnEntry(l.witnesses[6:]), l.witnesses[:6])
+}
+
+// This is that run without a liar, and without the first entry. So a rule that stops the fork stops this office too.
+func TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts(t *testing.T) {
+	g := newGroupIn(t, 1, fourWitnessOffices)
+	g.commit("a")
+	g.Run(time.Second)
+	cutPower(slices.Concat(g.witnesses[6:], g.machines[2:])...)
+	g.machines[2].Start()
+	g.Run(200 * time.Millisecond)
+	g.commit("in its place")
+}
+
+// The liar goes on with the near keepers as if the officials had given up the others.
+func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
+	for keepers, near := range map[int]int{3: 1, 6: 2} {
+		for _, isElected := range []bool{false, true} {
+			t.Run(fmt.Sprint(keepers, " keepers, in a new term: ", isElected), func(t *testing.T) {
+				l := newForger(t, 1, newFederation(keepers, 3))
+				end := l.hideAnEntry(l.witnesses[3*near:])
+				takers := l.witnesses[:3*near]
+				if isElected { // after that the far keepers may come back, since a later term replaces what they have
+					end, takers = l.usurp(end, takers, 1, 2), l.witnesses
+					l.sever(l.machines[1:], takers)
+					start(takers[3*near:]...)
+				}
+				l.saveWithAll(end, takers)
+			})
+		}
+	}
+}
+
+func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[3:]...)
+	g.propose(0, "b")
+	if done, err := g.order(g.witnesses[3], g.machines[0]); done || err != nil {
+		t.Fatalf("the order has had an effect at the leader alone; error: %v", err)
+	}
+	g.expectStall("referendum leave-out", 0)
+	g.leaveOut(g.witnesses[3], g.machines[:2]...)
+	g.expectService(time.Second)
+}
+
+// Either half of the four that are left would let a liar fork the log, so only the half with the parent will do.
+func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) {
+	for _, hasParent := range []bool{true, false} {
+		g := newGroupIn(t, 1, sixKeepers)
+		g.commit("a")
+		cutPower(g.witnesses[:6]...)
+		if g.keepBusy(5 * time.Second); hasParent {
+			cutPower(g.witnesses[6:12]...)
+			g.expectService(0)
+			continue
+		}
+		cutPower(g.witnesses[12:]...)
+		g.propose(0, "b")
+		g.expectStall("referendum leave-out", 0)
+		g.leaveOut(g.witnesses[12], g.machines...)
+		g.expectService(time.Second)
+	}
+}
+
+// The order is true here, and gives up the only keepers that have the first entry.
+func TestLiarForksNothingUnderAnOrder(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
+	l := newForger(t, 1, federations[3])
+	end := l.hideAnEntry(l.witnesses[3:])
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.witnesses[3].ID.Office, l.node(1).Occasion()) })
+	l.Run(answerTime)
+	l.saveWithAll(end, l.witnesses[:3])
+}
+
+// splitTwoKeepers leaves replica 1 and the first keeper with one entry, and replica 2 and the second keeper with another. The liar then
+// fails, and the others restart. Unless restored is 0, that follower has first applied the other one's entry, and been put back to before it.
+func splitTwoKeepers(t *testing.T, restored int) {
+	l := newForger(t, 1, twoWitnessOffices)
+	rewind, base := backUp(l.machines[restored]), l.turn()
+	dataOf := func(follower int) string { return fmt.Sprint("of replica ", follower) }
+	give := func(follower, whose int, more ...string) {
+		l.press(l.write(l.write(base, dataOf(whose)), more...), follower, l.witnesses[3*whose-3:3*whose])
+	}
+	second := cmp.Or(restored, 1)
+	first := 3 - second
+	give(first, first)
+	if restored != 0 {
+		if give(restored, first); !l.isCommitted(dataOf(first)) {
+			t.Fatal("the first entry has not counted")
+		}
+		l.propose(0, dataOf(second)) // which the restored replica then copies
+		l.liarHidesEntries = true
+		rewind()
+		l.Run(200 * time.Millisecond)
+	}
+	give(second, second, "more")
+	give(first, first, "more")
+	cutPower(l.machines...)
+	start(l.machines[1:]...)
+	l.expectHonestService()
+}
+
+// No disk is old here, so the office must go on with one of the two entries.
+func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) { splitTwoKeepers(t, 0) }
+
+// Both runs end as that one does, and in each another entry has counted.
+func TestLiarForksNothingBetweenTwoKeepers(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"of replica")
+	splitTwoKeepers(t, 1)
+	splitTwoKeepers(t, 2)
+}
+
+// TestStormWithALiarBesideOldDisks puts either follower back at any time. The group checks that no two replicas apply different entries.
+func TestStormWithALiarBesideOldDisks(t *testing.T) {
+	federations := []*federationtest.Federation{newFederation(1, 3), federations[3], sixKeepers}
+	seeds.Each(t, func(t *testing.T, seed uint64) {
+		l := newForger(t, seed, federations[seed%3])
+		l.liarHidesEntries = true
+		l.turn()
+		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
+			l.sever(l.machines[1:], l.witnesses)
+		}
+		for n := range 5 {
+			restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
+			rewind := backUp(l.machines[restored])
+			peers := [][]int{{restored}, {3 - restored, restored}, {restored, 3 - restored}}
+			l.lieBehind(end, fmt.Sprint("entry ", n), world.Pick(l.World, peers))
+			rewind()
+			l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
+			l.lieBehind(end, fmt.Sprint("other ", n), world.Pick(l.World, peers))
+		}
+	})
+}
+
+func (l *forger) isLastCounted(h chain.Head) bool {
+	last := l.committed[len(l.committed)-1]
+	isOwn := witness.IsOwnEntry(l.links[h].data)
+	return h.Index == last.Index && h.Term == last.Term && (isOwn || string(l.links[h].data) == string(last.Data))
+}
+
+// lieBehind gives a new entry to some followers and keepers, perhaps in a new term or behind a list.
+func (l *forger) lieBehind(end chain.Head, data string, peers []int) {
+	var keepers []*world.Machine
+	share := world.Pick(l.World, []float64{0.3, 0.6, 1})
+	for office := range slices.Chunk(l.witnesses, 3) {
+		if l.Chance(share) {
+			keepers = append(keepers, office[l.Rand.IntN(4)/3:]...)
+		}
+	}
+	if end.Term < l.term || l.Chance(0.2) {
+		end = l.usurp(end, keepers, peers...)
+	}
+	if l.Chance(0.2) {
+		out := smallset.Set(l.Rand.IntN(1<<(len(l.witnesses)/3) - 1))
+		end = l.leaveOut(end, out, end)
+		l.show(end, peers...)
+		l.press(end, peers[0], keepers)
+		end = l.leaveOut(end, out, end)
+	}
+	end = l.write(end, data)
+	l.show(end, peers...)
+	l.press(end, peers[0], keepers)
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"referendum/internal/node/witness"
+	"referendum/wire"
+)
+
+// A follower cannot see that a keeper is silent. So a leader that goes on with too few of them by
+// order must show that the order exists, with the waiver of a peer that has it too.
+
+// waivers are the last that this replica has given and got.
+type waivers struct {
+	givenFor uint64 // a term
+	gotFor   uint64
+	got      witness.SignedAck
+}
+
+// giveWaiver ends each turn. A replica that has an order gives one for each term.
+func (r *Replica) giveWaiver() {
+	if r.node == nil || r.orders.offices == 0 || r.waivers.givenFor == r.role().term || !r.judge().ChecksKeepers() {
+		return
+	}
+	r.waivers.givenFor = r.role().term
+	waiver := witness.SignWaiver(r.signer, r.waivers.givenFor)
+	for to := range r.peers {
+		if r.isPeer(to) {
+			r.send(to, append(wire.AppendU64(r.header(to, kindWaiver), r.waivers.givenFor), waiver.Signature[:]...))
+		}
+	}
+}
+
+func (r *Replica) receiveWaiver(from int, in *wire.Reader) error {
+	term, waiver := in.U64(), witness.SignedAck{Replica: from}
+	in.Fill(waiver.Signature[:])
+	if err := in.Done(); err != nil || r.node == nil {
+		return err
+	}
+	if term == r.role().term && r.judge().IsWaiver(waiver, term, r.id.Replica) {
+		r.waivers.gotFor, r.waivers.got = term, waiver
+	}
+	return nil
+}
+
+// waiver returns a peer's for the term in which this replica stands or leads, or nil.
+func (r *Replica) waiver() *witness.SignedAck {
+	if r.waivers.gotFor != r.consent.term {
+		return nil
+	}
+	return new(r.waivers.got)
+}
