@@ -55,6 +55,7 @@ type Box struct {
 
 	clock      Clock
 	pulse      Pulse
+	sincePulse []int // see [Box.JoinedSincePulse]
 	waiters    waiters
 	amendments amendments
 
@@ -198,7 +199,7 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	case kindClock:
 		event = b.applyClock(r)
 	case kindPulse:
-		b.pulse, event = readPulse(r), Event{}
+		event = b.applyPulse(r)
 	case kindWaiters:
 		event = b.applyWaiters(r)
 	case kindOrder, kindWithdrawal:

@@ -59,6 +59,7 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
 			kept := all[voter]
 			all[voter] = append(kept[:min(len(kept), maxWaiters-1)], w)
+			b.noteJoin(voter)
 		}
 	}
 	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.

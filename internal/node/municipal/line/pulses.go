@@ -41,9 +41,16 @@ func (l *Line) inherit() {
 	for _, index := range p.Missed {
 		miss(index, stopped, len(p.Missed))
 	}
-	for _, name := range p.Expected {
+	// A pulse is up to a second old. The next would have named those who have joined since, as voters with no ballot held.
+	expected := slices.Clone(p.Expected)
+	for _, index := range l.Box.JoinedSincePulse() {
+		if !slices.Contains(expected, index<<1) {
+			expected = append(expected, index<<1)
+		}
+	}
+	for _, name := range expected {
 		if index := name &^ missedServed >> 1; index < l.Roll.Len() && l.isStillExpected(index, name) {
-			miss(index, unseen, len(p.Expected))
+			miss(index, unseen, len(expected))
 		}
 	}
 }
@@ -53,7 +60,7 @@ func (l *Line) nameOf(index int) int {
 	return index<<1 | min((l.Box.Held(index)&^l.Box.Closed()).Len(), 1)
 }
 
-// missedServed is set in the name of one who went missing in an outage after its answer, which it may never have got.
+// missedServed is set in the name of one who has said no goodbye after its answer, which it may never have got.
 const missedServed = 1 << 30
 
 // isStillExpected reports whether a voter has not been answered since it was named, or was expected in spite of an answer.
@@ -80,10 +87,11 @@ func (l *Line) expected(open federation.Lanes) (names []int) {
 			places = append(places, index)
 		}
 	}
-	unheard := open &^ l.heard(open)
+	unheard, lacksGoodbye := open&^l.heard(open), map[int]bool{}
 	for _, v := range l.stays {
-		if !m.out && (v.state.isPresent() || v.heldIn != 0 && l.Host.Now()-v.answeredAt >= v.leaving()) {
+		if !m.out && (v.state.isPresent() || l.lingers(v)) {
 			places, unheard = append(places, v.index), unheard|l.owed(v)&open
+			lacksGoodbye[v.index] = v.state == answered && v.heldIn == 0
 		}
 	}
 	if !m.out && !l.nearsLastCall(unheard) {
@@ -91,7 +99,7 @@ func (l *Line) expected(open federation.Lanes) (names []int) {
 	}
 	for _, index := range sample(places) {
 		name := l.nameOf(index)
-		if lost, missed := m.lost[index]; m.out && lost.served || missed && !lost.served && l.Box.Spent(index)&^l.Box.Closed() != 0 {
+		if lost, missed := m.lost[index]; lacksGoodbye[index] || m.out && lost.served || missed && !lost.served && l.Box.Spent(index)&^l.Box.Closed() != 0 {
 			name |= missedServed
 		}
 		names = append(names, name)
@@ -122,6 +130,7 @@ func (l *Line) logPulse() {
 	if !isUrgent && now < e.loggedAt+timing.Pulse {
 		if l.nearsLastCall(open) {
 			l.wakeIn(e.loggedAt + timing.Pulse - now)
+			l.watchGoodbyes()
 		}
 		return
 	}
@@ -135,7 +144,8 @@ func (l *Line) logPulse() {
 	}
 	propose := l.Log.Propose
 	if !isUrgent {
-		if slices.EqualFunc(p.Interruptions, e.logged.Interruptions, isSame) && slices.Equal(p.Expected, e.logged.Expected) && isNear(p.LastVoter, e.logged.LastVoter) {
+		namesTheSame := slices.Equal(p.Expected, e.logged.Expected) && len(l.Box.JoinedSincePulse()) == 0
+		if slices.EqualFunc(p.Interruptions, e.logged.Interruptions, isSame) && namesTheSame && isNear(p.LastVoter, e.logged.LastVoter) {
 			return
 		}
 		propose = l.Log.ProposeUnhurried
