@@ -1101,10 +1101,11 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The towns of `verifier/test/publish.js` | They close at the end of their last extension, in place of the manifest's closing time | Both recounts now refuse a close before the closing time | a model that had not written the change |
 | Six planted bugs of the close, and `a term needs no mandate` | The same defences, taken out of the files that now have them. One is now caught sooner, by the recount's check of the seal. The last is planted for every version of the manifest | The close's files have changed, and the last did nothing under manifest 6 | a model that had not written the change |
 | `TestOrderLeavesOutADeadKeeperWhileNoOtherIsWhole`, which no release had | `TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder` and `TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole` | What it demanded [could lose entries](bugs/order-without-a-whole-keeper.md) | a model that had not written the change |
-| The restart in `TestClocksThatAreSetBackAdmitNoLatecomer`, and "a start with slow clocks" in `clock.TestDecide` | `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet`. The first test has a pause in place of its restart, and `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset` now has the restart with two fast keepers | A town that starts with slow clocks hears just what one with fast keepers hears. The second must not close, so the first closes late. [office-time.md](office-time.md) has the reason | not yet |
-| The close oracle's excuse for a liar's lull, in seeds 142 and 159 only | The same excuse in any run in which a liar ends a lull that the seal lists, and says that he began in it. After a real outage, a liar who ends a listed report earns one way back | An honest voter sends the same bytes, and seed 309 demands that those behind her are served. [two-runs.md](two-runs.md#the-two-limits). `TestRandomVillageCloseWithDefaultTimes` now has no excuse but that for a liar's mark | not yet |
-| The close oracle's limits on lateness and on `cut-short` | Three who quit within a second count like lost goodbyes. One liar who is refused before the close may cause the mark | `TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed` and `line/testdata/close.txt` demand just that of the same bytes | not yet |
-| The close oracle's witnesses of an outage, and its failed proxy | A liar is a witness only if he says that he began in the outage. A connection whose join the proxy has dropped is dead | The office has only his word. The harness made clients fail on the answer to a message that they had not sent | not yet |
+| The restart in `TestClocksThatAreSetBackAdmitNoLatecomer`, and "a start with slow clocks" in `clock.TestDecide` | `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet`. The first test has a pause in place of its restart, and `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset` now has the restart with two fast keepers | A town that starts with slow clocks hears just what one with fast keepers hears. The second must not close, so the first closes late. [office-time.md](office-time.md) has the reason | a model that had not written the change |
+| The close oracle's excuse for a liar's lull, in seeds 142 and 159 only | The same excuse in any run in which a liar ends a lull that the seal lists, and says that he began in it. After a real outage over last call, a liar who ends a listed report earns one way back: alone before the closing time, and after it only as the third at the end of a lull | An honest voter sends the same bytes, and seed 309 demands that those behind her are served. [two-runs.md](two-runs.md#the-two-limits). `TestRandomVillageCloseWithDefaultTimes` now has no excuse but that for a liar's mark | a model that had not written the change |
+| The close oracle's limit on `cut-short` | One liar who is refused before the close may cause the mark | `line/testdata/close.txt` demands just that of the same bytes. An excuse for three who quit together was [undone](two-runs.md#a-check-by-a-model-that-had-not-written-the-change) | a model that had not written the change |
+| The failed proxy of the random closes | A connection whose join the proxy has dropped is dead | The harness made clients fail on the answer to a message that they had not sent. A change to the oracle's witnesses was undone | a model that had not written the change |
+| The six tests that were marked *liars-after-outage-over-last-call* | `TestAnOutageOverLastCallLetsLiarsInForOneWayBack`, `TestALiarAtAnEmptyOfficeEarnsOneWayBack`, `TestALiarAfterAFailoverEarnsOneWayBack`, `TestLiarsHoldUpACloseForOneWayBackAfterTheLast`, and town 142 in `TestClosesThatOnceWentWrong` | They demanded that no liar votes, which is [a limit](two-runs.md#the-two-limits) and could never pass. The same runs now bound the wait. The first three also demand that the seal lists its cause, and that later liars are refused | not yet |
 | `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that | not yet |
 | The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | a model that had not written the change |
 | `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record. The clerk's two had become weaker, and are replaced again below. So had the manifest's case "3 of its keepers", which is back as it was | a model that had not written the change |

@@ -8,7 +8,7 @@ An office decides by the bytes that it gets. In each pair below it gets the same
 | Goodbyes are lost | Receipts are lost, and the outage goes on | Waits 100 s, and says `cut-short` | `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` is marked |
 | A proxy fails | The programs of its last voters are killed | The same | `TestAnOfficeWaitsAWhileForVotersWhoseConnectionsWereClosed` |
 | Three voters' network stays down | Three stop their packets | Waits until the hard stop | `TestThreeVotersCannotHoldAnOfficeUntilItsHardStop` is marked |
-| A voter gets through after a lull, before the closing time | A liar comes to an idle office | Waits one way back, in which liars vote blind | `TestLiarsCannotFeignAnOutageAtAnEmptyOffice` is marked |
+| A voter gets through after a lull, before the closing time | A liar comes to an idle office | Waits one way back, in which liars vote blind | `TestALiarAtAnEmptyOfficeEarnsOneWayBack` |
 | Ten get through a filter after the closing time | Ten lie | Refuses them, and says `cut-short` if it is still open | `line/testdata/close.txt` |
 | A punctual voter's joins are slow on their way | The requests for a latecomer's are | Refuses her as unheard, so that she can leave a notice | `TestAVoterWhomNoDoorCanDateLeavesANotice` |
 
@@ -16,7 +16,7 @@ Only a longer last call serves the first run of the first pair. The default was 
 
 ## The two limits
 
-Each of these is the part of a known issue that no office can mend. Of *outage-without-a-trace*, village 9000326 below is left besides. The tests are in `close_limits_test.go`.
+Each of these is the part of a known issue that no office can mend. A model that had not written these arguments [has checked them](#a-check-by-a-model-that-had-not-written-the-change), and both are now in guarantees.md. Outages with a faint sign remain a known issue. The tests are in `close_limits_test.go`.
 
 **An unseen outage.** *If the voters' network fails over last call, cuts off hardly anybody, and is still down about the closing time, punctual voters can be left out.* Take any evening on which nobody is connected from some moment on, and nobody comes. Now let the network fail at that moment, and let a punctual voter begin behind it. No byte differs until she is back. So an office that ever closes a calm evening has closed on her, if the outage is long enough. Only the length is ours to choose. The same holds if one voter goes missing, or two hang up, because calm evenings have such dropouts too. There we could wait, and every town with a dropout would then be marked.
 
@@ -52,6 +52,52 @@ After these changes we played 1,069 further villages from 9000001, and 120 towns
 | 9000848 | The goodbyes of voters whose ballots are held are lost. The office takes them for cut off, and waits until its hard stop | It gets the same bytes if they were staying for the floor and their network stays down. A join could say that its voter will leave once she is held, and the two runs would then differ |
 
 **Not built: repeated goodbyes.** TCP repeats a goodbye already, but a door gives a connection up after 3 s. To say it again, a voter who has her receipt would have to keep her program running and dial anew, and the office would still have to wait for one who has switched her device off. It would make a false `cut-short` rarer, so *lost-goodbyes-pass-for-a-blackout* stays a known issue.
+
+## A check by a model that had not written the change
+
+**The oracle.** For each new excuse we asked whether the old demand contradicts one that serves voters, in a run with the same bytes. We also judged the 500 villages of CI with and without the excuse, and the 48 of its towns for which there was time. It *covers* a seed if it moves any of the oracle's limits there, and the seed *needs* it if it fails without.
+
+| Change | Covers, and needs it | Verdict |
+| --- | --- | --- |
+| A liar who ends a listed lull, in any seed | 1 village, which needs it. So does town 142 | Kept. Seed 309 demands the opposite of the same bytes |
+| A liar who ends any listed report, after any outage | None | Narrowed. The outage must be over last call and before him. After the closing time he must be the third at the end of a lull, since only then do honest voters earn the wait |
+| One refused liar may cause `cut-short` | None | Kept. The script with voter 44 in `line/testdata/close.txt` demands the mark of the same bytes |
+| Three who quit within a second earn 100 s | 8 villages and 7 towns, and none needs it | Undone. It also covered three among a whole batch, which no failed proxy looks like. Village 5000379 is marked as *lost-goodbyes-pass-for-a-blackout* |
+| A liar who claims to have begun before the outage is no witness | None | Undone. It dropped the demand that serves voters, which is the wrong one of the pair. Village 8000749 is marked as *outage-without-a-trace* |
+| A connection whose join the proxy has dropped is dead | Every failed proxy | Kept. It changes no demand, and no network answers a message that was not sent |
+
+Three liars who add a way back after the closing time are the right price. The other side of that pair is lost votes, as in villages 8000370 and 8000796, and no count is out meanwhile.
+
+**The villages that still failed.**
+
+| Village | Cause | Now |
+| --- | --- | --- |
+| 9000326 | The guess above was wrong. Seven voters had been sent their receipts, and their goodbyes never came. The same leader would have missed them 3 s later, but a pulse named nobody who was answered | A pulse names a voter whose goodbye is overdue, and two of them bring it forward. The guess was a second hole, so a new leader also expects the waiters since the last pulse |
+| 9000310, 8000382, and 634, which was marked | They were not the first limit. Two hung up behind the proxy, and others left a call unanswered on connections that stayed open. Those were never counted | They count as having hung up, once they have not joined again within a way back |
+| 8000154 | It already passed before these changes. We did not find out which commit had mended it | It is among the seeds that always run |
+| 9000848 | Held voters' goodbyes are lost | Open. To take held voters for served would shorten the wait when they did stay, and so lose votes for the sake of a total |
+
+Three first forms failed tests that were right.
+
+| First form | What showed it | Now |
+| --- | --- | --- |
+| Silent voters counted by themselves | The four sleeping devices of `line/testdata/returns.txt` held the office for 26 s more | They count only beside a lost connection |
+| Any overdue goodbye was named | In `TestABatchOutlivesOneBadDiskInEachOffice` the leader itself is cut off, and its pulse counts later | Another door must have been heard since the goodbye was due |
+| Waiters since the last pulse stayed so until a pulse had other news | In `TestTheNextLeaderServesAVoterWhomTheLastHadMet` two who had left 18 s before were missed | Such a waiter is news |
+
+**The two limits.** Both arguments hold. We looked for a way to date a device before its first contact. A signed time can be kept, and a proof of slow work can be made the day before. A probe of the voters' network needs a device in each network, and a ballot that is taken after the close but before the count is only a later closing time. Every liar who gets in has an honest twin, so *liars-after-outage-over-last-call* is now a limit as a whole.
+
+The first argument covers only an outage with no sign. One voter who is cut off, or a short wait, does change the bytes. The office ignores those so that calm evenings stay unmarked, but the order of harm ranks a needless doubt below a lost or hidden vote. Nobody has measured what believing them would cost, so *outage-without-a-trace* stays a known issue for that part.
+
+**The clocks.** A town that starts with slow clocks does hear what one with fast keepers hears, so that test was rightly replaced. The guarantees had left out one cost, which we found by reading: a town that has yet to open refuses its voters meanwhile, and does not make that time up.
+
+**Real processes.** They shared four cores with the simulator.
+
+| What happened | Result |
+| --- | --- |
+| With the default times, a town restarted while both its keepers were a day ahead | It served all voters, then and afterwards |
+| A town restarted with all its clocks an hour slow, which were set 12 s after the closing time. The two scenarios `slow-clock-*` ran too | No promise was broken |
+| With 8 s after last call, `cut_voters` hung all connections of two towns from before last call until after the closing time | The rehearsal failed, and 64 punctual voters were unheard. The kernel still acknowledges packets in that fault, so nobody's connection ends. The office sees only voters who fall silent, as sleeping devices do. That is a faint sign, and the largest part of what is left of *outage-without-a-trace* |
 
 ## The tests that were put back
 

@@ -12,4 +12,4 @@ We then let one straggler count only until eight others had got through since th
 
 **Not tried.** Asking for three stragglers in place of one, once eight others have got through. It would still lose those behind one or two.
 
-**Tests.** It is open, as *liars-after-outage-over-last-call*. `TestAFailoverLetsNoLiarHoldABusyOffice` and `TestAPauseLetsNoLiarHoldABusyVillage` are marked. Both came with the undone rule, and passed only under it.
+**Tests.** It is [a limit](../two-runs.md#the-two-limits). `TestALiarAfterAFailoverEarnsOneWayBack` bounds the wait.

@@ -1,7 +1,8 @@
 package simulation_test
 
-// This file has what the oracle of a random close excuses. Each excuse is an open bug, and reaches only as far as
-// "Waits at the close" in docs/protocol.md allows. A marked test shows each bug, with no excuse.
+// This file has what the oracle of a random close excuses. Each excuse is an open bug or a limit of the design, and reaches
+// only as far as "Waits at the close" in docs/protocol.md allows. A marked test shows each bug, with no excuse.
+// close_limits_test.go has the limits.
 
 import (
 	"slices"
@@ -20,24 +21,6 @@ const longestDoubt = 100 * sec
 // twoDials is how long a voter tries before it dials a third door.
 const twoDials = 3 * sec / 2
 
-func TestLiarsGetNoVoteWithoutAnOutage(t *testing.T) {
-	known.Bug(t, "liars-after-outage-over-last-call", `q1:latecomer-served=([12]?\d|30)\(`, `closed-late=1?\d\.\d+s`)
-	t.Parallel()
-	closeUnexcused(t, 142, drawSetting(142, false))
-}
-
-func TestLiarsHoldUpNoClose(t *testing.T) {
-	known.Bug(t, "liars-after-outage-over-last-call", `closed-late=([\d.]+m|[1-3]?\d(\.\d+)?)s`, "seed 159.*falsely-cut-short") // under 40 s
-	t.Parallel()
-	for _, seed := range []uint64{159, 283, 347, 350, 387} {
-		closeUnexcused(t, seed, drawSetting(seed, false))
-	}
-	for _, seed := range []uint64{159, 892, 1262, 1845, 2006641} {
-		closeUnexcused(t, seed, drawVillage(seed))
-	}
-	closeUnexcused(t, 36, drawSetting(36, true))
-}
-
 func TestLiarsPutNoSealInDoubt(t *testing.T) {
 	known.Bug(t, "three-voters-feign-a-blackout", "falsely-cut-short")
 	t.Parallel()
@@ -54,15 +37,28 @@ func TestLostGoodbyesHoldUpNoVillage(t *testing.T) {
 	}
 }
 
+// The programs of three voters are ended within a second, just before a failover, and nobody comes after them.
+func TestThreeWhoQuitTogetherHoldUpNoVillage(t *testing.T) {
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `closed-late=1m0\.\d+s`)
+	t.Parallel()
+	closeUnexcused(t, 5000379, drawVillage(5000379))
+}
+
+// The only one who gets in before the closing time says that he began while others still got through.
+func TestAVillageBelievesOneWhoBeganBeforeItsLull(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `q1:unserved=2\(`)
+	t.Parallel()
+	closeUnexcused(t, 8000749, drawVillage(8000749))
+}
+
 func TestAVillageBelievesWhoeverTellsOfAnOutage(t *testing.T) {
 	known.Bug(t, "outage-without-a-trace", `unserved=[12]\(`)
 	t.Parallel()
 	closeUnexcused(t, 245, drawVillage(245))
 }
 
-// A proxy fails over last call, and the first whom it kept out are back just after the closing time. The seal says cut-short.
+// A proxy fails over last call, and the first whom it kept out are back just after the closing time.
 func TestAVillageWaitsForThoseBehindItsFirstStragglers(t *testing.T) {
-	known.Bug(t, "outage-without-a-trace", `unserved=(\d|1[0-5])\(`)
 	t.Parallel()
 	closeUnexcused(t, 634, drawVillage(634))
 }
@@ -99,9 +95,9 @@ func (e *evening) heldByLiars(q int) time.Duration {
 	if len(gotIn) >= federation.MinFloor {
 		ends = slices.Clone(gotIn)
 	}
-	for _, at := range gotIn { // after an outage of the office's own, one straggler may be the only sign of another
-		if len(e.outages) > 0 && e.lists(q, shutting.Reported, outage{from: at - sec, to: at}) {
-			ends = append(ends, at)
+	for _, p := range e.people {
+		if p.lies && len(p.heard) > 0 && e.passesForAStraggler(p, q) {
+			ends = append(ends, p.heard[0])
 		}
 	}
 	for _, o := range e.feignedOutages(q) {
@@ -111,6 +107,28 @@ func (e *evening) heldByLiars(q int) time.Duration {
 		return 0
 	}
 	return slices.Max(ends) + e.wayBack()
+}
+
+// passesForAStraggler reports whether a liar has got in as the first honest voter would from a network whose failure
+// another outage has hidden, and the seal lists that as a report. Before the closing time of any question he can do so alone,
+// since all share one list. After that, he must be at least the third who gets in at the end of a lull that began by last call.
+func (e *evening) passesForAStraggler(liar *resident, q int) bool {
+	const firstBack = 5 * sec
+	at, lastCall := liar.heard[0], e.lastCall(q)
+	hides := func(o outage) bool { return o.from < at && o.to+e.wayBack() > lastCall }
+	if !slices.ContainsFunc(e.outages, hides) || !e.lists(q, shutting.Reported, outage{from: at - sec, to: at}) {
+		return false
+	}
+	gotIn := func(from, to time.Duration) (n int) {
+		for _, p := range e.people {
+			if len(p.heard) > 0 && p.heard[0] > from && p.heard[0] <= to {
+				n++
+			}
+		}
+		return n
+	}
+	// Every question closes with the first or the second.
+	return liar.Arrives < max(e.closes(0), e.closes(1)) || gotIn(lastCall+sec, at-firstBack) == 0 && gotIn(at-firstBack, at) >= 3
 }
 
 // markedByLiars reports whether three came within a way back of a question's close, or one was turned away before it.
@@ -159,7 +177,7 @@ func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 // heldByLostGoodbyes returns until when those can keep a question open. Their limit counts from last call at a calm office,
 // and otherwise from the closing time or the way back from an outage.
 func (e *evening) heldByLostGoodbyes(q int) time.Duration {
-	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) && !e.threeQuitTogether() {
+	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
 		return 0
 	}
 	if since := (outage{from: 3 * sec, to: e.closes(q)}); !e.lists(q, shutting.Down, since) && !e.lists(q, shutting.CutOff, since) {
@@ -184,23 +202,6 @@ func (e *evening) lostGoodbyes(o outage) bool {
 		}
 	}
 	return lost >= 2
-}
-
-// threeQuitTogether reports whether so many ended their programs within a second. The office gets the same bytes if their proxy fails.
-func (e *evening) threeQuitTogether() bool {
-	var quits []time.Duration
-	for _, p := range e.people {
-		if p.quitAt > 0 {
-			quits = append(quits, p.quitAt)
-		}
-	}
-	slices.Sort(quits)
-	for i := 2; i < len(quits); i++ {
-		if quits[i]-quits[i-2] < sec {
-			return true
-		}
-	}
-	return false
 }
 
 // deadDoorExplains reports whether a villager got in so soon that its wait tells of no outage.

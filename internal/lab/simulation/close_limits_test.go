@@ -3,6 +3,7 @@ package simulation_test
 // This file has what holds in the runs that no office can tell apart. journal/two-runs.md has those runs.
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func liarsAt(s *simulation.Simulation, n int, at time.Duration) []*simulation.Vo
 	return liars
 }
 
-// It is TestLiarsCannotFeignAnOutageAtAnEmptyOffice with the default times.
+// It is TestALiarAtAnEmptyOfficeEarnsOneWayBack with the default times.
 func TestByDefaultNoWordKeepsACalmOfficeOpenForLiars(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{1, 19} {
@@ -99,6 +100,85 @@ func TestLiarsVoteOnlyInAWayBackThatTheSealExplains(t *testing.T) {
 	}
 }
 
+// expectLiarsBounded ends a vote whose doors stay open for some liars. The seal must list the interruption
+// that explains it, the office must have closed by some time, and more liars who come then must be refused.
+func expectLiarsBounded(t *testing.T, s *simulation.Simulation, liars []*simulation.Voter, cause shutting.Cause, shuts time.Duration) {
+	t.Helper()
+	if s.Pass(shuts - s.Now()); s.Seal(leaf, 0) == nil {
+		s.Pass(sec) // a seal has its time to the second
+	}
+	late := slices.Clone(addHonest(s, 40, 0, sec))
+	wrap := s.WrapSession
+	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+		if slices.Contains(late, v) {
+			return boaster(session, s.Now()-townLastCall+2*sec)
+		}
+		return wrap(v, session)
+	}
+	expectSaved(t, s, liars)
+	expectNoneSaved(t, late)
+	expectClosedBy(t, s, 0, shuts)
+	list := s.Seal(leaf, 0).Evening.Since(federationtest.Opens)
+	if last := list.Last(timing.Office{Replicas: 3}, cause); last.From > townLastCall || last.To < townLastCall-5*sec {
+		t.Errorf("the seal lists %v", list)
+	}
+}
+
+// An office that was down at last call, or whose voters may still be backing off from that, has only their word for when they began.
+// A latecomer who lies sends the very bytes of one of those whom TestVotersWhoBeganInAnOutageAreServed wants served.
+func TestAnOutageOverLastCallLetsLiarsInForOneWayBack(t *testing.T) {
+	t.Parallel()
+	// After the first outage the liars come so late that they pass for the first who are back from another.
+	for ends, shuts := range map[time.Duration]time.Duration{townLastCall - 4*sec: townCloses + 23*sec, townCloses + sec: townCloses + 26*sec} {
+		s := newTown(t, 1, 200, townCloses)
+		liars := lateLiars(s)
+		failOffice(s, "kill", ends-10*sec, ends)
+		expectLiarsBounded(t, s, liars, shutting.Down, shuts)
+	}
+}
+
+// Nobody is in line, so the office gets just what it gets if the voters' network fails from before last call until the first liar.
+func TestALiarAtAnEmptyOfficeEarnsOneWayBack(t *testing.T) {
+	t.Parallel()
+	const comes = townCloses - 2*sec
+	s := newTown(t, 1, 200, townCloses)
+	expectLiarsBounded(t, s, lateLiars(s, arriving(s, comes, 20*time.Millisecond)), shutting.Reported, comes+26*sec)
+}
+
+// Voters get through all the time. One says just before the closing time that he could not, and others lie after it.
+// TestOneStragglerShowsAnOutageThatAFailoverHid wants those served who are behind an honest voter who says so.
+func TestALiarAfterAFailoverEarnsOneWayBack(t *testing.T) {
+	t.Parallel()
+	for _, before := range []time.Duration{8 * sec, 40 * sec} {
+		t.Run(fmt.Sprint("last call of ", before), func(t *testing.T) {
+			s, closes := townCalling(t, before), townLastCall+before
+			addHonest(s, 6*int(before/sec+9), townLastCall-10*sec, closes-sec)
+			first := arriving(s, closes-sec/2, 20*time.Millisecond)
+			liars := slices.Clone(addHonest(s, 10, closes+10*sec, closes+11*sec))
+			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+				if v == first || slices.Contains(liars, v) {
+					return boaster(session, before+15*sec)
+				}
+				return session
+			}
+			failOver(s, townLastCall-sec/2)
+			expectLiarsBounded(t, s, liars, shutting.Reported, closes+18*sec)
+		})
+	}
+}
+
+// Liars have held up each of these closes. The excuses of the oracle bound that wait.
+func TestLiarsHoldUpACloseForOneWayBackAfterTheLast(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{159, 283, 347, 350, 387} {
+		closeBothWays(t, seed, drawSetting(seed, false))
+	}
+	for _, seed := range []uint64{159, 892, 1262, 1845, 2006641} {
+		closeBothWays(t, seed, drawVillage(seed))
+	}
+	closeBothWays(t, 36, drawSetting(36, true))
+}
+
 // The leader fails before it has noticed that, or after.
 func TestAFailoverDoesNotForgetTwoWhoAreCutOff(t *testing.T) {
 	t.Parallel()
@@ -112,4 +192,21 @@ func TestAFailoverDoesNotForgetTwoWhoAreCutOff(t *testing.T) {
 		s.Pass(mended)
 		expectSaved(t, s, s.Voters)
 	}
+}
+
+// Five join between two pulses, and the network and the leader fail before the second.
+func TestAFailoverDoesNotForgetThoseWhoJoinedSinceThePulse(t *testing.T) {
+	t.Parallel()
+	const comes, mended = townLastCall - 5*sec, townCloses + 50*sec
+	const fails = comes + 400*time.Millisecond
+	s := newTown(t, 1, 200, townCloses)
+	arriving(s, comes-100*time.Millisecond, 20*time.Millisecond) // the first voter after a lull causes a pulse
+	for range 5 {
+		arriving(s, comes, 150*time.Millisecond)
+	}
+	addHonest(s, 45, fails, townLastCall)
+	cutVoters(s, fails, mended)
+	failOver(s, fails+200*time.Millisecond)
+	s.Pass(mended)
+	expectSaved(t, s, s.Voters)
 }

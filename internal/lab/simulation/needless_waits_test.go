@@ -4,7 +4,6 @@ package simulation_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,31 +21,6 @@ func townCalling(t *testing.T, before time.Duration) *simulation.Simulation {
 	mixing := townMixing
 	mixing.LastCall = before
 	return townMixedBy(t, 1, 400, mixing, hours{0, townLastCall + before})
-}
-
-// Voters get through all the time. One says just before the closing time that he could not, and others lie after it.
-func TestAFailoverLetsNoLiarHoldABusyOffice(t *testing.T) {
-	t.Parallel()
-	for _, before := range []time.Duration{8 * sec, 40 * sec} {
-		t.Run(fmt.Sprint("last call of ", before), func(t *testing.T) {
-			known.Bug(t, "liars-after-outage-over-last-call", "the office closed 16s too late", "a latecomer has voted")
-			s, closes := townCalling(t, before), townLastCall+before
-			addHonest(s, 6*int(before/sec+9), townLastCall-10*sec, closes-sec)
-			first := arriving(s, closes-sec/2, 20*time.Millisecond)
-			liars := slices.Clone(addHonest(s, 10, closes+10*sec, closes+11*sec))
-			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
-				if v == first || slices.Contains(liars, v) {
-					return boaster(session, before+15*sec)
-				}
-				return session
-			}
-			failOver(s, townLastCall-sec/2)
-			s.Pass(closes)
-			finishVote(t, s)
-			expectNoneSaved(t, liars)
-			expectClosedBy(t, s, 0, closes+2*sec)
-		})
-	}
 }
 
 func expectClosedBy(t *testing.T, s *simulation.Simulation, referendum int, by time.Duration) {
@@ -176,14 +150,6 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 			closeBothWays(t, seed, drawVillage(seed))
 		})
 	}
-}
-
-func TestAPauseLetsNoLiarHoldABusyVillage(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "liars-after-outage-over-last-call", `breaches=\[q0:closed-late=4\.\d+s q1:closed-late=4\.\d+s\]`, `breaches=\[\]`)
-	x := drawVillage(2006641)
-	x.Unexcused = true
-	closeBothWays(t, 2006641, x)
 }
 
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
