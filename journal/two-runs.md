@@ -74,6 +74,7 @@ Three liars who add a way back after the closing time are the right price. The o
 | --- | --- | --- |
 | 9000326 | The guess above was wrong. Seven voters had been sent their receipts, and their goodbyes never came. The same leader would have missed them 3 s later, but a pulse named nobody who was answered | A pulse names a voter whose goodbye is overdue, and two of them bring it forward. The guess was a second hole, so a new leader also expects the waiters since the last pulse |
 | 9000310, 8000382, and 634, which was marked | They were not the first limit. Two hung up behind the proxy, and others left a call unanswered on connections that stayed open. Those were never counted | They count as having hung up, once they have not joined again within a way back |
+| 3000506 and 3000021, which were marked | We did not trace them | They pass with these two changes |
 | 8000154 | It already passed before these changes. We did not find out which commit had mended it | It is among the seeds that always run |
 | 9000848 | Held voters' goodbyes are lost | Open. To take held voters for served would shorten the wait when they did stay, and so lose votes for the sake of a total |
 

@@ -155,7 +155,7 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
 func TestAVillageWaitsForAFewBehindAFailedProxy(t *testing.T) {
 	t.Parallel()
-	for seed, failure := range map[uint64]string{2005084: "[12]", 2006075: "1", 3000021: "32"} {
+	for seed, failure := range map[uint64]string{2005084: "[12]", 2006075: "1"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)

@@ -7,16 +7,11 @@ import (
 	"referendum/internal/lab/known"
 )
 
-// In 3000594 they hang up behind a failed proxy. In 3000506 the leader fails while they are cut off, and has had only one of them in line.
+// They hang up behind a failed proxy.
 func TestAVillageWaitsForTwoWhoAreCutOff(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `breaches=\[q1:unserved=1\(voter \d+\)\]`, `breaches=\[\]`)
 	t.Parallel()
-	for seed, failure := range map[uint64]string{3000506: "q0:unserved=2", 3000594: "q1:unserved=1"} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			known.Bug(t, "outage-without-a-trace", `breaches=\[`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)
-			closeBothWays(t, seed, drawVillage(seed))
-		})
-	}
+	closeBothWays(t, 3000594, drawVillage(3000594))
 }
 
 func TestALiarAddsNoSecondWayBackAfterAFailover(t *testing.T) {
