@@ -1113,3 +1113,5 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The clerk's `TestAnExtensionThatHoldersRefuseIsReported` and `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension` | `TestAnExtensionThatThreeOfSixRecordersRefuseIsReported`, and the second with a majority told | Three who refuse must be reported, where it took four. None of them may be above the town, whose refusal is reported anyway | not yet |
 | `TestTownsOwnOperatorNeverRunsTwoOfItsRecorders`, which no release had | The same test, which gives a town of two operators its further keepers by hand | `freeze` no longer gives them | not yet |
 | The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | not yet |
+| The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | not yet |
+| The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | not yet |
