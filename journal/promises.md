@@ -1106,10 +1106,10 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The close oracle's limit on `cut-short` | One liar who is refused before the close may cause the mark | `line/testdata/close.txt` demands just that of the same bytes. An excuse for three who quit together was [undone](two-runs.md#a-check-by-a-model-that-had-not-written-the-change) | a model that had not written the change |
 | The failed proxy of the random closes | A connection whose join the proxy has dropped is dead | The harness made clients fail on the answer to a message that they had not sent. A change to the oracle's witnesses was undone | a model that had not written the change |
 | The six tests that were marked *liars-after-outage-over-last-call* | `TestAnOutageOverLastCallLetsLiarsInForOneWayBack`, `TestALiarAtAnEmptyOfficeEarnsOneWayBack`, `TestALiarAfterAFailoverEarnsOneWayBack`, `TestLiarsHoldUpACloseForOneWayBackAfterTheLast`, and town 142 in `TestClosesThatOnceWentWrong` | They demanded that no liar votes, which is [a limit](two-runs.md#the-two-limits) and could never pass. The same runs now bound the wait. The first three also demand that the seal lists its cause, and that later liars are refused | not yet |
-| `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that | not yet |
+| `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that. `TestRecovery` follows its guide on real processes | a model that had not written the change |
 | The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | a model that had not written the change |
 | `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record. The clerk's two had become weaker, and are replaced again below. So had the manifest's case "3 of its keepers", which is back as it was | a model that had not written the change |
-| The `replica` model, and two of its planted bugs | The model also plays six keepers, and a start reads by the rule. The two rows quote the new lines | The formulas count the offices that are spare | not yet |
+| The `replica` model, and five of its planted bugs: "a reading needs no office in full", "a reading leaves an office out", "a start skips a dark keeper", "a list excuses a keeper that may be back" and "an order excuses a missing replica too" | The model also plays six keepers, and a start reads by the rule. The rows quote the new lines, and take out the same defences | The formulas count the offices that are spare | a model that had not written the change |
 | The clerk's `TestAnExtensionThatHoldersRefuseIsReported` and `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension` | `TestAnExtensionThatThreeOfSixRecordersRefuseIsReported`, and the second with a majority told | Three who refuse must be reported, where it took four. None of them may be above the town, whose refusal is reported anyway | not yet |
 | `TestTownsOwnOperatorNeverRunsTwoOfItsRecorders`, which no release had | The same test, which gives a town of two operators its further keepers by hand | `freeze` no longer gives them | not yet |
 | The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | not yet |
