@@ -6,6 +6,7 @@ import (
 
 	"referendum/federation"
 	"referendum/shuffle"
+	"referendum/sig"
 	"referendum/wire"
 )
 
@@ -57,8 +58,7 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 	all := b.waiters.byPlace
 	for _, w := range readWaiters(r) {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
-			kept := all[voter]
-			all[voter] = append(kept[:min(len(kept), maxWaiters-1)], w)
+			all[voter] = b.withWaiter(all[voter], w)
 			b.noteJoin(voter)
 		}
 	}
@@ -70,6 +70,58 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 		b.waiters.swept = len(all)
 	}
 	return Event{}
+}
+
+// withWaiter adds to a voter's waiters. Under manifest 6 no number of forged or repeated ones can push out a genuine one.
+func (b *Box) withWaiter(kept []Waiter, w Waiter) []Waiter {
+	if len(kept) < maxWaiters || b.manifest.Version < federation.LineageVersion {
+		return append(kept[:min(len(kept), maxWaiters-1)], w)
+	}
+	var covered federation.Lanes
+	return slices.DeleteFunc(b.Genuine(append(kept, w)), func(w Waiter) bool {
+		more := w.Lanes & w.Request.Lanes &^ covered
+		covered |= more
+		return more == 0
+	})
+}
+
+// ParseWaiters decodes a [WaitersEntry]. It returns nil for anything else.
+func ParseWaiters(entry []byte) []Waiter {
+	kind, _, r := split(entry)
+	if some := readWaiters(r); kind == kindWaiters && r.Done() == nil {
+		return some
+	}
+	return nil
+}
+
+// Genuine returns those of some waiters whose credentials have signed their requests.
+func (b *Box) Genuine(some []Waiter) (genuine []Waiter) {
+	var batch sig.Batch
+	for _, w := range some {
+		batch.Add(w.Request.Credential, w.Request.Digest(b.manifest, b.office), w.Request.Signature)
+	}
+	forged := batch.Verify()
+	for i, w := range some {
+		if !slices.Contains(forged, i) {
+			genuine = append(genuine, w)
+		}
+	}
+	return genuine
+}
+
+// Unlogged returns the lanes in which a close should list a waiter, and for which the log has no genuine request of that voter.
+func (b *Box) Unlogged(voter int, w Waiter) federation.Lanes {
+	if b.Cheated(voter) {
+		return 0
+	}
+	lanes := w.Lanes & w.Request.Lanes & b.EntitledIn(voter) &^ b.Settled(voter)
+	for _, logged := range b.waiters.byPlace[voter] {
+		covers := lanes & logged.Lanes & logged.Request.Lanes
+		if covers != 0 && (logged.Request == w.Request || len(b.Genuine([]Waiter{logged})) > 0) {
+			lanes &^= covers
+		}
+	}
+	return lanes
 }
 
 // Waiters returns the logged requests of those who still lack a ballot in an open lane, by place on the roll.

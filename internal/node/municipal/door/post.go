@@ -129,7 +129,6 @@ func (d *Door) welcome(l letter, signed bool) bool {
 		d.hangUp(g, d.signed(protocol.Refusal{Code: protocol.Malformed, Subject: l.arrival.Credential}))
 		return false
 	}
-	g.ticket = l.arrival.Ticket.Frame()
-	d.reply(g, g.ticket)
+	d.giveTicket(g, l.arrival)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/timing"
 )
@@ -26,6 +27,20 @@ func (l *Line) logWaiters() {
 	if len(w.places) > 0 {
 		l.wakeIn(w.nextAt - now)
 	}
+}
+
+// Proposed returns the lanes for which this leader has proposed a voter's request, or another that is known to be genuine.
+func (l *Line) Proposed(index int, request federation.Request) (lanes federation.Lanes) {
+	c := l.callers[index]
+	if c == nil {
+		return 0
+	}
+	for _, join := range c.joins {
+		if join.request == request {
+			lanes |= join.logged
+		}
+	}
+	return lanes | c.logged
 }
 
 // proposeWaiters proposes those of their requests that the log lacks. If that fails, the next try has them again.
