@@ -69,7 +69,9 @@ func newWatch(h host.Host, added bool) watch {
 func (d *Door) gainLeader() {
 	now := d.Host.Now()
 	if d.added {
-		d.seen = max(d.seen, d.Host.Troubled())
+		if d.seen = max(d.seen, d.Host.Troubled()); d.matters(d.trouble) {
+			d.report() // ahead of the joins whose round trips that trouble has stretched
+		}
 		return
 	}
 	d.noteStart()
