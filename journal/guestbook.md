@@ -1,4 +1,4 @@
-# Each replica keeps the joins that its door has seen
+# Each door keeps the joins that it has seen
 
 ## The problem
 
@@ -11,16 +11,11 @@ Logging each join is also costly. In a twelfth of the closing rush, joins were 8
 
 ## What was built
 
-Each replica has a **guestbook**: a small file of the punctual joins that its own door has checked.
-
-1. The door gives the ticket once the join is synced there. It passes the join to the leader without waiting.
-2. The book forgets a join when the log has served its voter, or has a genuine request of hers.
-3. Any other join goes to all replicas every 2 s, and at once when there is a new leader. They check the voter's signature, and enter it in their own books. The leader logs it.
-4. A follower complains if it has handed a join to one leader five times, and has applied all that its log held by then. When a majority complains, they end that leader's term and refuse it their votes.
+Each replica has a **guestbook**: a small file of the punctual joins that its own door has checked. The ticket waits for that file's sync. The replica hands in the joins that the log lacks, and the followers replace a leader that ignores them. [protocol.md](../docs/protocol.md#the-guestbook) has the rules.
 
 Under manifest 6 every replica already adds the log's waiters to a close. A liar could still have pushed a genuine request out with eight forged ones, so that is mended too.
 
-The file holds what the log's entries of waiters hold: a credential's signed request, and no token. It needs no backup, since a restored or empty file only costs the joins that had reached no log. It holds no secret, so `secrets destroy` has nothing to do with it.
+The file holds what the log's entries of waiters hold: a credential's signed request, and no token. It needs no backup, since a restored or empty file only costs the joins that had reached no log. A rebuilt replica starts with an empty one. It holds no secret, so `secrets destroy` has nothing to do with it.
 
 ## The options
 
@@ -47,20 +42,40 @@ Two other ways to hold a leader to a join were rejected without being built. A f
 
 At first the leader's call for ballots went ahead of the ticket, so that it need not wait for the disk. `TestTheNextLeaderServesAVoterWhomTheLastHadMet` then lost two voters: their devices had said that they had joined, and they left without a ticket. The call now waits behind the ticket.
 
-The new syncs also moved the simulator's random numbers, and `TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote` then met an older weakness of the close. All added doors and a replica pause for 20 s, and a voter truly reports a lull of 3.6 s. When the doors wake they report their pause, and the list then has one interruption of 21 s. No vote is lost, but the doors shut 2 s after the test's limit. Of 15 seeds of that run, 2 did so before this change and 4 after it. Our first guess, that the woken doors' stale joins were taken for a report, was wrong.
+The new syncs also moved the simulator's random numbers, and `TestNoOutageOfAddedDoorsCostsAPunctualVoterTheVote` then met an older fault of the close. All added doors and a replica pause for 20 s, and a voter truly reports a lull of 3.6 s. When the doors wake they report their pause, and the list then has one interruption of 21 s. The doors shut 47 s later, which is 2 s past the test's limit.
+
+We first blamed the merging of the two reports. But that is by design, and costs at most the longest way back, which is 40.2 s there. The other 6.8 s came from the joins that had lain unread in the paused doors. Each seemed to have a round trip of 20 s, and the leader lengthened the way back for so slow a line. It now ignores a round trip that overlaps the trouble of the door that measured it. That alone did not help in 7 of 15 seeds, since the joins came ahead of the door's report. So an added door now reports as soon as it has a leader again (`TestAPausedDoorDoesNotPassForASlowLine`).
+
+## The check
+
+A model that had not written the change read it, and tried it in the simulation and in tests of the book alone. It did not try it on real processes. It found and mended the following.
+
+| What was wrong | The rule now |
+| --- | --- |
+| A slow disk held a voter's invitation for up to 500 ms, which is more than a run allows her. Other frames let the ticket out before the sync | All frames wait behind the ticket, and for at most 50 ms |
+| The file started afresh only when the book was empty, which at a busy door it never is. It would have kept every join of the day | A record's slot is used again. After 600 voters at ten a second the file has 125 records, and 596 without that |
+| One lying follower could hand in a latecomer's request after the doors had shut. The leader logged it, and a logged waiter is served | The leader logs none while the doors are shut, and only lists it |
+| A slow log had every waiting join sent to all replicas every 2 s, and so added work to an overload | A join is handed in only if it is still lacking after the entries that were waiting have been applied |
+| An honest leader proposed a join once, and never one that it believed to be logged. Under manifest 5 a voter's ninth request pushes out her eighth, so by our reading one voter could have had that leader unseated | The leader proposes a join for as long as it is missing. Followers complain only under manifest 6, and only before the closing time |
+| A book took no join after the closing time, and an added door kept none | Books take them, since the leader now judges whether the doors have shut. An added door sends its joins to all replicas |
+| A liar could fill its close with copies of one request, and so leave no room for the log's waiters | Such a close says that voters are uncounted |
+
+An honest leader can still be unseated if both followers keep applying entries, and yet stay over 10 s behind it. That costs one election, at most every 12 s. We did not produce such a run.
 
 ## What no rule can mend
 
-**A join that reaches no disk.** In one run, a voter's join arrives at a door, the office loses its power before any write ends, and she never comes back. In the other, nobody comes and the power goes at the same moment. The disks are the same afterwards, so the seals are. What holds is that she has no ticket, so to her the office was simply down, and it serves her if she goes on trying (`TestAJoinThatReachedNoDiskGotNoTicket`). The same argument covers a join that has reached only a machine that stays away until the close.
+**A join that reaches no disk.** In one run, a voter's join arrives at a door, the office loses its power before any write ends, and she never comes back. In the other, nobody comes and the power goes at the same moment. The disks are the same afterwards, so the seals are. What holds is that she has no ticket, so to her the office was simply down, and it serves her if she goes on trying (`TestAJoinThatReachedNoDiskGotNoTicket`). The same argument covers a join that has reached only a machine that stays away until the close, a disk that fails, or the memory of an added door that dies with the office. In those cases she may have a ticket. Withholding it would list nobody more, and a disk at an added door would only shorten the time in which this can happen.
 
-**A join that only the liar has seen.** In one run, a voter reaches the lying leader's own door, which drops her join, and she gives up before her device tries another door. In the other, nobody comes. No honest machine gets a different byte, so no rule of theirs can list her (`TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, marked). What holds is that she is listed once an honest replica's door has her join (`TestALeaderCannotHideAVoterWhomAFollowerHasSeen`).
+**A join that only the liar has seen.** In one run, a voter reaches the lying leader's own door, which drops her join, and she gives up before her device tries another door. In the other, nobody comes. No honest machine gets a different byte, so no rule of theirs can list her. What holds is that she is served if she goes on trying (`TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`).
+
+A model that had not written these two arguments has checked them, and both hold. They are now limits in [guarantees.md](../docs/guarantees.md#limits).
 
 ## What could still be mended
 
-These are not limits, since the runs differ. In each the leader's own entry is all that there is, as before.
+The rest of *leader-hides-unserved* stays a known issue, since an honest server has the join and the runs therefore differ (`TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, marked).
 
-- An added door has no disk, and keeps no book.
-- A book takes no join after the closing time. A waiter in the log counts as met, and only the leader knows whether the doors have shut by then.
-- A disk that fails, or takes longer than a beat, does not hold the ticket back (`TestAFailoverListsAVoterWhoseDoorCouldNotWrite`, marked).
-- Replacing a liar takes about 15 s and both other replicas, so it can hide a join that comes later than that before the close. By default last call is twelve minutes before it. A liar that keeps one of its entries from ever counting also puts the complaint off.
-- A liar's close can leave out logged waiters under manifest 5. Under manifest 6 it can do so by filling the close to its limit with other requests.
+- Replacing a liar takes both other replicas and at least 12 s, and they stop complaining at the closing time. By default last call is twelve minutes before that, so a punctual voter comes so late only after an outage.
+- A liar that keeps one of its entries from counting puts the complaint off. It serves nobody meanwhile.
+- Under manifest 5 nobody complains, and a liar's close can leave out logged waiters.
+
+One rule could narrow the first two to the time of a message: a close counts only if a majority of the replicas has signed it, and a replica signs none that lacks a join of its book. It was not built. It changes the entry of the close, and adds a round trip to every total. Having a replica file a leftover join as a notice does not work, since a notice is another signed format, and also goes through the leader.

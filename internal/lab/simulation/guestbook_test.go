@@ -7,13 +7,16 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/guestbook"
+	"referendum/internal/timing"
 	"referendum/protocol"
+	"referendum/voter"
 )
 
 // countTickets counts the tickets that doors send from now on.
@@ -34,18 +37,9 @@ func TestAPowerCutForgetsNobodyWhoHasATicket(t *testing.T) {
 		t.Run(fmt.Sprint("door ", at), func(t *testing.T) {
 			s := newTown(t, 1, 200, townCloses)
 			useDoor(s, at)
-			v, tickets := arriving(s, 2*sec, 20*time.Millisecond), countTickets(s)
+			v := arriving(s, 2*sec, 20*time.Millisecond)
 			s.Pass(2 * sec)
-			s.Drop = func(e world.Event) bool { return e.Message == host.KindLog || e.Message == host.KindDoor }
-			if !s.RunUntil(sec, func() bool { return *tickets > 0 }) {
-				t.Fatal("she got no ticket")
-			}
-			s.Drop = nil
-			for _, m := range s.Offices[leaf] {
-				m.CutPower()
-				s.After(5*sec, m.Start)
-			}
-			s.After(sec, v.Quit)
+			cutPowerAfterTicket(t, s, v)
 			finishVote(t, s)
 			expectSeal(t, s, 0, 0, 1)
 		})
@@ -85,11 +79,130 @@ func giveUpAtAFollower(s *simulation.Simulation) {
 	}
 }
 
-// The leader drops each join that the other doors pass on.
 func TestALeaderCannotHideAVoterWhomAFollowerHasSeen(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, time.Minute)
 	giveUpAtAFollower(s)
+	expectListedDespiteALiar(t, s)
+}
+
+func TestALeaderCannotHideAVoterWhomAnAddedDoorHasSeen(t *testing.T) {
+	t.Parallel()
+	s := newLongCity(t)
+	for _, v := range addHonest(s, 10, 2*sec, 2*sec) {
+		s.After(2*sec+sec/2, v.Quit)
+	}
+	expectListedDespiteALiar(t, s)
+}
+
+// newLongCity returns a town that closes after a minute, and whose voters all go to its first added door.
+func newLongCity(t *testing.T) *simulation.Simulation {
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(federationtest.Spec{
+		Seed: 1, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, time.Minute}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: cityRoll, Doors: 2}, {ID: "P"}},
+	})})
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return edited{session, func(e *voter.Effect) { e.To.Replica = 3 }}
+	}
+	return s
+}
+
+// cutPowerAfterTicket loses the messages between an office's servers from now until a voter has a ticket. Then
+// all replicas lose their power for a while, and she gives up. Only her own door has known of her.
+func cutPowerAfterTicket(t *testing.T, s *simulation.Simulation, v *simulation.Voter) {
+	t.Helper()
+	tickets := countTickets(s)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindLog || e.Message == host.KindDoor }
+	if !s.RunUntil(sec, func() bool { return *tickets > 0 }) {
+		t.Fatal("she got no ticket")
+	}
+	s.Drop = nil
+	for _, m := range s.Offices[leaf] {
+		m.CutPower()
+		s.After(5*sec, m.Start)
+	}
+	s.After(sec, v.Quit)
+}
+
+func TestAnAddedDoorThatOutlastsTheReplicasHandsInItsJoins(t *testing.T) {
+	t.Parallel()
+	s := newLongCity(t)
+	v := arriving(s, 3*sec, 20*time.Millisecond)
+	s.Pass(3 * sec)
+	cutPowerAfterTicket(t, s, v)
+	s.Pass(time.Minute)
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, 1)
+}
+
+// She begins in time, during an outage that lasts until after the closing time. Her join then meets a second one.
+func TestAPowerCutAfterTheClosingTimeForgetsNobodyWhoHasATicket(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	useDoor(s, 2)
+	v := arriving(s, townLastCall-sec, 20*time.Millisecond)
+	failOffice(s, "kill", townLastCall-2*sec, townCloses+sec)
+	s.Pass(townCloses + sec)
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindDoor }
+	awaitEvent(t, s, framed(world.FrameIn, protocol.KindJoin))
+	cutPowerAfterTicket(t, s, v)
+	s.Pass(time.Minute)
+	finishVote(t, s)
+	expectSeal(t, s, 0, 0, 1)
+}
+
+// The other two replicas keep the log going, so this door's voters need not wait for its disk.
+func TestAHangingDiskHoldsNoVoterBackForLong(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	useDoor(s, 2)
+	arriving(s, 2*sec, 20*time.Millisecond)
+	s.Pass(2 * sec)
+	resume, tickets := s.Offices[leaf][2].Disk.Hang(), countTickets(s)
+	awaitEvent(t, s, framed(world.FrameIn, protocol.KindJoin))
+	if s.Pass(timing.Leeway); *tickets == 0 {
+		t.Error("her door has been silent for longer than a run allows")
+	}
+	resume()
+	addHonest(s, 39, sec, 2*sec)
+	expectSaved(t, s, s.Voters)
+}
+
+// Ten voters come in each second, so the book is never empty. A join stays there until its entry counts, and until the next look.
+func TestTheBookOfABusyDoorStaysSmall(t *testing.T) {
+	t.Parallel()
+	const voters, recordSize = 600, 141
+	s := newTown(t, 1, 1000, 2*time.Minute)
+	addHonest(s, voters, sec, time.Minute)
+	s.Pass(time.Minute)
+	const most = 10 * int((timing.Unwitnessed+2*timing.QueuedEvery)/sec)
+	if records := len(s.Offices[leaf][0].Disk.Bytes(guestbook.File)) / recordSize; records == 0 || records > most {
+		t.Errorf("after %d voters the file has %d records", voters, records)
+	}
+}
+
+// Their joins lie unread in the doors that stand still, and then seem to have had round trips of 20 s. In some of
+// these runs a voter reports a lull too, so that the office has to make up the whole pause.
+func TestAPausedDoorDoesNotPassForASlowLine(t *testing.T) {
+	t.Parallel()
+	const from, to = cityLastCall - 2*sec, cityLastCall + 18*sec
+	for seed := range uint64(15) {
+		s := newCity(t, 3*seed, 3)
+		addHonest(s, 20, 2*sec, cityLastCall)
+		addHonest(s, 20, cityLastCall-sec, cityLastCall)
+		s.Pass(from)
+		each(append(s.Offices[leaf][1:2:2], s.Doors[leaf]...), func(m *world.Machine) { s.After(to-from, m.Pause()) })
+		s.Pass(to - from)
+		limit := to + timing.WayBack(timing.MostBackOff, protocol.Breadth(&s.Manifest.Offices[leaf])) + 2*sec
+		if !s.RunUntil(limit-s.Now(), func() bool { return s.Seal(leaf, 0) != nil }) {
+			t.Errorf("seed %d: the pause has cost more than the longest way back: %+v", 3*seed, simulation.NodeOn(s.Leader(leaf)).Status().Referenda[0].Shutting)
+		}
+	}
+}
+
+// expectListedDespiteALiar ends a vote whose leader drops each join that the other doors pass on.
+func expectListedDespiteALiar(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
 	l := lyingLeader(s)
 	l.hears = append(l.hears, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		term, notes, err := door.ParseNotes(body)
@@ -142,22 +255,62 @@ func TestADoorWhoseBookCannotBeWrittenStillServes(t *testing.T) {
 	expectSaved(t, s, addLastCrowd(s))
 }
 
-// A door whose disk fails gives its ticket all the same, and only the leader's entry could then keep her join.
-func TestAFailoverListsAVoterWhoseDoorCouldNotWrite(t *testing.T) {
-	known.Bug(t, "failover-forgets-last-joins", "0 ballots and 0 voters not served, want 0 and 1")
+// This is the limit again. A door whose disk fails gives its ticket all the same, and only the leader's entry then keeps her join.
+// If the office fails before that entry is written, nothing remembers her. But it serves her if she goes on trying.
+func TestAVoterWhoseDoorCouldNotWriteIsServedOrListedAsBefore(t *testing.T) {
+	t.Parallel()
+	for _, reachesLeader := range []bool{true, false} {
+		s := newTown(t, 1, 200, townCloses)
+		failBooks(s)
+		useDoor(s, 2)
+		v, tickets := arriving(s, 2*sec, 100*time.Millisecond), countTickets(s)
+		s.Pass(2 * sec)
+		s.Drop = func(e world.Event) bool { return e.Message == host.KindDoor && !reachesLeader }
+		if !s.RunUntil(sec, func() bool { return *tickets > 0 }) {
+			t.Fatal("she got no ticket")
+		}
+		if s.Drop = nil; reachesLeader {
+			failOffice(s, "kill", timing.Slack, 5*sec)
+			s.After(sec, v.Quit)
+			finishVote(t, s)
+			expectSeal(t, s, 0, 0, 1)
+		} else {
+			failOffice(s, "kill", 0, 5*sec)
+			addHonest(s, 39, 6*sec, 7*sec)
+			expectSaved(t, s, s.Voters)
+		}
+	}
+}
+
+// Her join reaches the leader only after the doors have shut, while it waits for another voter's ballots.
+func TestAJoinThatIsHandedInAfterTheDoorsHaveShutIsListed(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	failBooks(s)
 	useDoor(s, 2)
-	v, tickets := arriving(s, 2*sec, 100*time.Millisecond), countTickets(s)
-	s.Pass(2 * sec)
-	s.Drop = func(e world.Event) bool { return e.Message == host.KindDoor }
-	if !s.RunUntil(sec, func() bool { return *tickets > 0 }) {
-		t.Fatal("she got no ticket")
+	s.After(2*sec+sec/2, arriving(s, 2*sec, 20*time.Millisecond).Quit)
+	arriving(s, townLastCall-sec, 20*time.Millisecond)
+	s.FillPool(leaf, 6*sec, 7*sec)
+	lostUntil := map[door.Kind]time.Duration{door.Joined: 3 * sec, door.Unlogged: townCloses + sec, door.Answered: townCloses + 5*sec}
+	s.Drop = func(e world.Event) bool {
+		_, notes, _ := door.ParseNotes(e.Body)
+		isLost := func(n door.Note) bool {
+			return s.Now() < lostUntil[n.Kind] && (n.Kind != door.Answered || s.Now() > townLastCall-sec)
+		}
+		return e.Message == host.KindDoor && slices.ContainsFunc(notes, isLost)
 	}
-	s.Drop = nil
-	failOffice(s, "kill", 0, 5*sec)
-	s.After(sec, v.Quit)
+	s.Pass(townCloses + 5*sec)
 	finishVote(t, s)
-	expectSeal(t, s, 0, 0, 1)
+	expectCounts(t, s, 0, 1, 1)
+}
+
+// With last call only 8 s before the closing time, the followers have no time to replace the leader.
+func TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose(t *testing.T) {
+	known.Bug(t, "leader-hides-unserved", "and 0 are listed")
+	t.Parallel()
+	s := newTown(t, 1, 200, townCloses)
+	useDoor(s, 2)
+	for _, v := range addHonest(s, 10, townLastCall-sec, townLastCall-sec) {
+		s.After(townLastCall-sec/2, v.Quit)
+	}
+	expectListedDespiteALiar(t, s)
 }

@@ -15,6 +15,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/door"
+	"referendum/internal/node/municipal/guestbook"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/record"
@@ -31,6 +32,7 @@ type Annex struct {
 	signer *federation.Signer
 	office *federation.Office
 	door   *door.Door
+	joins  *guestbook.Courier
 	outbox door.Outbox
 
 	// rank tells this process from another of the same door. The one that started later has the higher.
@@ -57,7 +59,8 @@ func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex 
 	office := &signer.Manifest().Offices[signer.ID().Office]
 	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
 	a.rank = uint64(h.Wall().UnixMilli())<<16 | uint64(binary.BigEndian.Uint16(new(sig.Random(h.Rand()))[:]))
-	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.Time, Closes: a.closes})
+	a.joins = &guestbook.Courier{Host: h, Outbox: &a.outbox, Replicas: len(office.Replicas)}
+	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.Time, Closes: a.closes, Book: a.joins})
 	a.call()
 	return a
 }
@@ -171,6 +174,7 @@ func (a *Annex) follow() {
 	if leader != a.leader || term != a.term {
 		a.leader, a.term, a.outbox = leader, term, door.Outbox{}
 		a.door.Follow(leader, term)
+		a.joins.Follow(leader)
 	}
 }
 

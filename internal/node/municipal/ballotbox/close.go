@@ -98,15 +98,16 @@ func (b *Box) judgeClose(f *finding) []byte {
 	}
 	if b.manifest.Version >= federation.LineageVersion {
 		whole := *c
-		whole.Requests = append(slices.Clip(c.Requests), b.waitersLeftOut(c)...)
+		leftOut, isAll := b.waitersLeftOut(c)
+		whole.Requests, whole.Uncounted = append(slices.Clip(c.Requests), leftOut...), c.Uncounted || !isAll
 		c = &whole
 	}
 	return c.Entry()
 }
 
 // waitersLeftOut returns the genuine requests that the log has for a lane, of voters whom its close does not list.
-// An honest leader leaves none out while it has room. The effect must fit an entry too, so there are no more than that.
-func (b *Box) waitersLeftOut(c *Close) (requests []federation.Request) {
+// An honest leader leaves none out while it has room. The effect must fit an entry too, so they may not be all.
+func (b *Box) waitersLeftOut(c *Close) (requests []federation.Request, isAll bool) {
 	waiters := b.Waiters(c.Lane)
 	for _, q := range c.Requests {
 		delete(waiters, b.voterOf(&q))
@@ -116,8 +117,9 @@ func (b *Box) waitersLeftOut(c *Close) (requests []federation.Request) {
 			requests = append(requests, waiters[voter]...)
 		}
 	}
+	isAll, room := len(requests) <= MaxRequests, MaxRequests-len(c.Requests)
 	requests = new(genuineRequests).keep(b.manifest, b.office, requests[:min(len(requests), MaxRequests)])
-	return requests[:min(len(requests), MaxRequests-len(c.Requests))]
+	return requests[:min(len(requests), room)], isAll && len(requests) <= room
 }
 
 func (b *Box) applyClose(r *wire.Reader) Event {

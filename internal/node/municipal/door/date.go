@@ -144,10 +144,6 @@ func (d *Door) tellDating(g *guest) {
 // seemsJustLate reports whether a connection's first join may only seem to have missed a lane's last call. It was
 // written before its dial, and does not tell of the time that it then spent in retransmissions or in a kernel's queue.
 func (d *Door) seemsJustLate(a *Arrival, lane int) bool {
-	asked := a.Ticket.Asked
-	if asked < d.opens(lane) {
-		asked = a.Began
-	}
-	by := time.UnixMilli(asked).Sub(time.UnixMilli(d.lastCall(lane)))
+	by := time.UnixMilli(d.askedFor(a, lane)).Sub(time.UnixMilli(d.lastCall(lane)))
 	return by > 0 && by < timing.DialLimit
 }

@@ -5,29 +5,22 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 )
 
-// A Book keeps joins until the log has them. Package guestbook has the real one.
+// A Book keeps joins until the log has them. Package guestbook has the real ones.
 type Book interface {
+	// Enter calls kept when the join is as safe as the book can make it. That takes no longer than timing.Slack.
 	Enter(w ballotbox.Waiter, kept func())
-	// Opened returns the lanes that have opened, by the log.
-	Opened() federation.Lanes
 }
 
-// giveTicket answers a genuine join once it is on this replica's disk, so that a voter who has
-// a ticket is not forgotten. The leader gets the join meanwhile. A slow disk keeps the ticket
-// back only until the next beat, or until the door has news for the voter.
+// giveTicket answers a genuine join once the book has kept it, so that a voter who has
+// a ticket is not forgotten. The leader gets the join meanwhile, and its answers wait behind the ticket.
 func (d *Door) giveTicket(g *guest, a *Arrival) {
 	g.ticket, g.spoke = a.Ticket.Frame(), d.Host.Now()
 	g.withheld = append(g.withheld, g.ticket)
-	lanes, stay := d.punctual(a), g.stay
-	if lanes == 0 {
+	if lanes := d.punctual(a); lanes != 0 && d.Book != nil {
+		d.Book.Enter(ballotbox.Waiter{Lanes: lanes, Request: a.Request(d.Signer.Manifest())}, func() { d.sendWithheld(g) })
+	} else {
 		d.sendWithheld(g)
-		return
 	}
-	d.Book.Enter(ballotbox.Waiter{Lanes: lanes, Request: a.Request(d.Signer.Manifest())}, func() {
-		if g.stay == stay {
-			d.sendWithheld(g)
-		}
-	})
 }
 
 func (d *Door) sendWithheld(g *guest) {
@@ -38,20 +31,20 @@ func (d *Door) sendWithheld(g *guest) {
 	g.withheld = nil
 }
 
-// punctual returns the open lanes whose last call a join has made. It leaves out those that are past their closing time. The log's
-// waiters are served even after the doors have shut, and from the closing time on only the leader knows whether they have.
+// punctual returns the lanes that have opened, and whose last call a join has made.
 func (d *Door) punctual(a *Arrival) (lanes federation.Lanes) {
-	if d.Book == nil {
-		return 0
-	}
-	for lane := range (a.Lanes & d.Book.Opened()).All() {
-		asked := a.Ticket.Asked
-		if asked < d.opens(lane) {
-			asked = a.Began
-		}
-		if asked <= d.lastCall(lane) && d.Clock().Before(d.Closes(lane)) {
+	for lane := range a.Lanes.All() {
+		if d.opens(lane) <= d.Clock().UnixMilli() && d.askedFor(a, lane) <= d.lastCall(lane) {
 			lanes |= federation.Lane(lane)
 		}
 	}
 	return lanes
+}
+
+// askedFor returns when a voter first asked for a lane, in Unix milliseconds. A ticket from before its opening does not count.
+func (d *Door) askedFor(a *Arrival, lane int) int64 {
+	if a.Ticket.Asked < d.opens(lane) {
+		return a.Began
+	}
+	return a.Ticket.Asked
 }

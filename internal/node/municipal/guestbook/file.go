@@ -3,17 +3,17 @@ package guestbook
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"os"
-	"time"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
-	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 	"referendum/wire"
 )
 
@@ -22,120 +22,123 @@ const File = "joins"
 
 const version, recordSize = 1, 1 + 4 + federation.RequestSize + 4
 
-// A file holds records of one size, so a torn one costs no other. All that come during a sync share the next.
+// A file is a row of slots of one size, so a torn record costs no other. A slot is used again once the
+// log has its join, so the file is only as large as the most joins that the book has held at once.
 type file struct {
 	host host.Host
 	disk disklog.File
 	seed uint32 // of the checksums. It keeps out the records of another vote
-	end  int64
 
-	queued   []byte
-	waiting  []func() // for the queued records, or else for those that are being written
-	writing  bool
-	obsolete bool // the log has all that was written, so the next write starts the file afresh
-	failing  bool
+	slots int
+	free  []int
+
+	writing, next *batch // each is nil if there is none
+	failing       bool
 }
 
-// Open reads the book on a disk.
-func Open(config Config, disk disklog.Disk) (*Book, error) {
-	opened, err := disk.Open(File)
-	if err != nil {
-		return nil, err
-	}
-	m := config.Signer.Manifest()
-	b := &Book{
-		Config: config, file: &file{host: config.Host, disk: opened, seed: crc32.ChecksumIEEE(m.Hash[:])}, office: &m.Offices[config.Signer.ID().Office],
-		lanes: map[int]federation.Lanes{}, leader: replica.NoLeader, complaints: map[int]time.Duration{},
-	}
-	some, err := b.file.read()
-	if err != nil {
-		config.Host.Log().Warn("cannot read all the joins that this door has seen", "error", err)
-	}
-	for _, w := range some {
-		if voter, onRoll := b.Roll.Index(w.Request.Credential); onRoll {
-			b.keep(voter, w, 0) // the log has yet to be replayed, so it cannot say which are needed
-		}
-	}
-	return b, nil
+// A batch is the records that share a sync.
+type batch struct {
+	records map[int][]byte // by slot
+	waiting []func()
+	stop    func() // the timer that ends their wait
 }
-
-// Close closes the file.
-func (b *Book) Close() error { return b.file.disk.Close() }
 
 func (f *file) encode(w ballotbox.Waiter) []byte {
 	b := w.Request.Append(wire.AppendU32([]byte{version}, int(w.Lanes)))
 	return wire.AppendU32(b, int(crc32.Update(f.seed, crc32.IEEETable, b)>>1))
 }
 
-// parse returns the sound records.
-func (f *file) parse(b []byte) (some []ballotbox.Waiter) {
-	for ; len(b) >= recordSize; b = b[recordSize:] {
-		r := wire.NewReader(b)
-		r.Version(version)
-		w := ballotbox.Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
-		if r.Err() == nil && bytes.Equal(f.encode(w), b[:recordSize]) {
-			some = append(some, w)
-		}
-	}
-	return some
+func (f *file) parse(record []byte) (w ballotbox.Waiter, isSound bool) {
+	r := wire.NewReader(record)
+	r.Version(version)
+	w = ballotbox.Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
+	return w, r.Err() == nil && bytes.Equal(f.encode(w), record)
 }
 
-func (f *file) read() ([]ballotbox.Waiter, error) {
+// read passes on each sound record.
+func (f *file) read(found func(slot int, w ballotbox.Waiter)) error {
 	size, err := f.disk.Size()
 	if err != nil || size == 0 {
-		return nil, err
+		return err
 	}
-	f.end = size - size%recordSize
-	b, err := io.ReadAll(io.NewSectionReader(f.disk, 0, f.end))
-	return f.parse(b), err
+	b, err := io.ReadAll(io.NewSectionReader(f.disk, 0, size))
+	for record := range slices.Chunk(b, recordSize) {
+		if w, isSound := f.parse(record); isSound {
+			found(f.slots, w)
+		} else {
+			f.release(f.slots)
+		}
+		f.slots++
+	}
+	return err
 }
 
-func (f *file) append(w ballotbox.Waiter) { f.queued = append(f.queued, f.encode(w)...) }
-
-func (f *file) afterSync(fn func()) {
-	if f.writing || len(f.queued) > 0 {
-		f.waiting = append(f.waiting, fn)
+// add queues a record for the next write.
+func (f *file) add(w ballotbox.Waiter) (slot int) {
+	if last := len(f.free) - 1; last >= 0 {
+		slot, f.free = f.free[last], f.free[:last]
 	} else {
+		slot, f.slots = f.slots, f.slots+1
+	}
+	if f.next == nil {
+		f.next = &batch{records: map[int][]byte{}}
+	}
+	f.next.records[slot] = f.encode(w)
+	return slot
+}
+
+// release gives a slot up. Its record may stay, since a join that the log has is ignored when it is read.
+func (f *file) release(slot int) { f.free = append(f.free, slot) }
+
+// afterSync calls fn once all records that have been added are on the disk. It waits no longer than timing.Slack,
+// since a voter's answer in a run may be waiting too, and a slow disk must not have her taken for a slow voter.
+func (f *file) afterSync(fn func()) {
+	b := f.next
+	if b == nil {
+		b = f.writing
+	}
+	if b == nil {
+		fn()
+		return
+	}
+	if b.waiting = append(b.waiting, fn); len(b.waiting) == 1 {
+		b.stop = f.host.After(timing.Slack, b.endWait)
+	}
+}
+
+func (b *batch) endWait() {
+	waiting := b.waiting
+	b.waiting = nil
+	for _, fn := range waiting {
 		fn()
 	}
 }
 
-func (f *file) empty() { f.obsolete = true }
-
 func (f *file) write() {
-	if f.writing || len(f.queued) == 0 {
+	if f.writing != nil || f.next == nil {
 		return
 	}
-	records, before, afresh := f.queued, f.waiting, f.obsolete
-	if afresh {
-		f.end = 0
-	}
-	at := f.end
-	f.queued, f.waiting, f.writing, f.obsolete, f.end = nil, nil, true, false, at+int64(len(records))
+	b := f.next
+	f.writing, f.next = b, nil
 	var err error
-	f.host.Work(func() { err = f.put(records, at, afresh) }, func() {
+	f.host.Work(func() { err = f.put(b.records) }, func() {
 		if err != nil && !f.failing && !errors.Is(err, os.ErrClosed) {
 			f.host.Log().Warn("cannot write down the joins that this door has seen", "error", err)
 		}
-		f.writing, f.failing = false, err != nil
-		if len(f.queued) == 0 {
-			before, f.waiting = append(before, f.waiting...), nil
-		}
+		f.writing, f.failing = nil, err != nil
 		f.write()
-		for _, fn := range before {
-			fn()
+		if len(b.waiting) > 0 {
+			b.stop()
+			b.endWait()
 		}
 	})
 }
 
-func (f *file) put(records []byte, at int64, afresh bool) error {
-	if afresh {
-		if err := f.disk.Truncate(0); err != nil {
-			return fmt.Errorf("emptying %s: %w", File, err)
+func (f *file) put(records map[int][]byte) error {
+	for _, slot := range slices.Sorted(maps.Keys(records)) {
+		if _, err := f.disk.WriteAt(records[slot], int64(slot)*recordSize); err != nil {
+			return err
 		}
-	}
-	if _, err := f.disk.WriteAt(records, at); err != nil {
-		return err
 	}
 	return f.disk.Sync()
 }

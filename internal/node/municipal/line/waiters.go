@@ -29,19 +29,8 @@ func (l *Line) logWaiters() {
 	}
 }
 
-// Proposed returns the lanes for which this leader has proposed a voter's request, or another that is known to be genuine.
-func (l *Line) Proposed(index int, request federation.Request) (lanes federation.Lanes) {
-	c := l.callers[index]
-	if c == nil {
-		return 0
-	}
-	for _, join := range c.joins {
-		if join.request == request {
-			lanes |= join.logged
-		}
-	}
-	return lanes | c.logged
-}
+// Shut returns the lanes whose doors are shut. No new waiter may be logged for them, since a waiter counts as met.
+func (l *Line) Shut() federation.Lanes { return l.barred() }
 
 // proposeWaiters proposes those of their requests that the log lacks. If that fails, the next try has them again.
 func (l *Line) proposeWaiters(places []int) {
