@@ -26,15 +26,23 @@ The file holds what the log's entries of waiters hold: a credential's signed req
 | Before | 1.93, 14.0, 102 | 0.93, 2.99, 7.5 | Both |
 | **Books, and the leader still logs each join** | **1.93, 15.0, 102** | **0.93, 3.99, 7.5** | Narrowed to the limits below |
 | Books only: the leader sends each join to all books | 0.93, 11.3, 91 | 0.06, 3.16, 5.6 | The same, in the few tests that were run |
+| Books only: each door keeps its own, and hands in after 2 s | 0.93, 9.3, 89 | 0.03, 1.25, 3.5 | The same, in the few tests that were run |
 
 So what was built costs one more sync for each join, or for each group of joins at a busy door. It saves nothing yet.
 
-The last row is kept in [guestbook-without-entries.patch](guestbook-without-entries.patch). It is the better design, and is not finished:
+The third row is kept in [guestbook-without-entries.patch](guestbook-without-entries.patch), which applies to the first commit of the guestbook. It is not finished:
 
 - The scripts in `line/testdata/waiters.txt` and two tests count entries, and the scripts' fake office has no books.
 - A join now spends 2 s in the books alone, where the log had it at once. A new leader must have taken in the books before it refuses a voter whom the last leader had met, and before it closes. The patch has no such wait.
 - The keepers get no copy of a book, so an office that loses all its disks forgets more.
 - Each replica checks each join's signature, and all three still sync it. One sync would outlast a power cut, but not a power cut that also ends that disk, which 0.10.0 outlasts.
+
+The last row is the cheapest, and is [guestbook-one-sync.patch](guestbook-one-sync.patch). Until a minute before last call the leader logs no join as it comes. Each door's book hands in those who still wait after 2 s, all in one entry. A join then costs the one sync of its own door. This is left to do:
+
+- For 2 to 4 s a join is on one disk, or only in the memory of an added door. If that machine dies with the leader and stays away, she is forgotten, where today that takes a failure within 50 ms. Sending the join to the other replicas without a sync would close most of that gap.
+- Only the tests of costs, failovers and power cuts were run, and they pass. Neither the rest of the simulation nor any real process has seen it.
+- The scripts in `line/testdata/waiters.txt` have no book, and so still test the old way.
+- The sync of the door is 1.0 of the 1.25. Only joins that share a sync can bring that under one. At ten voters a second, that means holding tickets back for about 100 ms, or not having them wait at all.
 
 Two other ways to hold a leader to a join were rejected without being built. A follower could refuse to sign the seal, but the close is in the log by then, so the office would stall for good. It could refuse to store a close that lacks a join, but an honest leader's close can cross a join on its way, and the entry that mends that would wait behind it.
 
