@@ -1115,3 +1115,4 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | not yet |
 | The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | not yet |
 | The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | not yet |
+| `simulation.TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, which was marked | `TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`, and the marked `TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose` | No honest server gets a byte from those voters, so [no rule can list them](guestbook.md#what-no-rule-can-mend). The first tests what does hold, and the second is the part of the bug that could be mended | not yet |
