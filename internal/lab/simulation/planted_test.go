@@ -93,7 +93,7 @@ var plantedBugs = []struct {
 		lineDir + "stragglers.go", "s.count >= tooManyToFeign", "@ && !BUG",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
-		lineDir + "pulses.go", "for _, name := range p.Expected {", "if BUG { return }; @",
+		lineDir + "pulses.go", "for _, name := range expected {", "if BUG { return }; @",
 	}}},
 	{"a silence of the other offices that costs no time", "TestALineInTheTownHall", "have no receipt", []patch{{
 		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
