@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/lodging"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/shuffle"
@@ -18,7 +19,16 @@ type Checker struct {
 	keys   *record.KeySet
 	runs   []*record.Receipts
 	lodged []*record.LodgedReceipt
-	cast   []federation.Lanes // each replica's word on where the credential has a ballot
+	words  []word // one for each replica that has answered in full
+}
+
+// A word is what one replica says of the credential in each lane.
+type word [federation.MaxLanes]claim
+
+// A claim says whether there is a ballot, and names it if it is lodged.
+type claim struct {
+	cast bool
+	stub lodging.Stub
 }
 
 // NewChecker returns a checker that has heard no replica yet.
@@ -32,14 +42,15 @@ func (c *Checker) Take(keys []byte, frames [][]byte) (err error) {
 			return err
 		}
 	}
+	var said word
 	for _, frame := range frames {
 		switch kind, body := protocol.Split(frame); kind {
 		case protocol.KindChecked:
-			return c.takeEnd(body)
+			return c.takeEnd(body, &said)
 		case protocol.KindReceipts:
 			err = c.takeRun(body)
 		case protocol.KindLodged:
-			err = c.takeLodged(body)
+			err = c.takeLodged(body, &said)
 		default:
 			err = unexpected(kind)
 		}
@@ -50,12 +61,16 @@ func (c *Checker) Take(keys []byte, frames [][]byte) (err error) {
 	return errHungUp
 }
 
-func (c *Checker) takeEnd(body []byte) error {
+func (c *Checker) takeEnd(body []byte, said *word) error {
 	cast, err := protocol.ParseChecked(body)
-	if err == nil {
-		c.cast = append(c.cast, cast)
+	if err != nil {
+		return err
 	}
-	return err
+	for lane := range said {
+		said[lane].cast = cast.Has(lane)
+	}
+	c.words = append(c.words, *said)
+	return nil
 }
 
 func (c *Checker) takeRun(body []byte) error {
@@ -69,34 +84,54 @@ func (c *Checker) takeRun(body []byte) error {
 	return err
 }
 
-func (c *Checker) takeLodged(body []byte) error {
+func (c *Checker) takeLodged(body []byte, said *word) error {
 	receipt, err := protocol.ParseLodged(body)
 	if err == nil {
 		err = c.config.checkLodged(receipt)
 	}
-	switch {
-	case err != nil:
-	case receipt.Held(): // a replica that is behind may say so of a ballot that is saved, so these are tried last
+	if err != nil {
+		return err
+	}
+	for lane := range c.config.office().LanesOf(receipt.Referendum).All() {
+		said[lane].stub = receipt.Stub
+	}
+	if receipt.Held() { // a replica that is behind may say so of a ballot that is saved, so these are tried last
 		c.lodged = append(c.lodged, receipt)
-	default:
+	} else {
 		c.lodged = slices.Insert(c.lodged, 0, receipt)
 	}
-	return err
+	return nil
 }
 
-// majorities returns the voter's lanes in which a majority says that she has a ballot, and those in which one says that she has none.
-func (c *Checker) majorities() (cast, uncast federation.Lanes) {
-	office := c.config.office()
-	for lane := range c.lanes().All() {
-		saySo := 0
-		for _, word := range c.cast {
-			if word.Has(lane) {
-				saySo++
-			}
+// agreed returns the claim that a majority makes in a lane, if there is one.
+func (c *Checker) agreed(lane int) (claim, bool) {
+	saySo := map[claim]int{}
+	for i := range c.words {
+		said := c.words[i][lane]
+		if saySo[said]++; saySo[said] >= c.config.office().Majority() {
+			return said, true
 		}
-		if saySo >= office.Majority() {
+	}
+	return claim{}, false
+}
+
+// stands reports whether a lodgement is the one that counts, or will. A saved one stays so. But officials' orders can
+// withdraw a held one, whose receipt any replica could still show, so a majority must name it in this very check.
+func (c *Checker) stands(receipt *record.LodgedReceipt) bool {
+	for lane := range c.config.office().LanesOf(receipt.Referendum).All() {
+		if said, _ := c.agreed(lane); said == (claim{true, receipt.Stub}) {
+			return true
+		}
+	}
+	return !receipt.Held()
+}
+
+// majorities returns the voter's lanes in which a majority says that she has the same ballot, and those in which one says that she has none.
+func (c *Checker) majorities() (cast, uncast federation.Lanes) {
+	for lane := range c.lanes().All() {
+		if said, found := c.agreed(lane); said.cast {
 			cast |= federation.Lane(lane)
-		} else if len(c.cast)-saySo >= office.Majority() {
+		} else if found {
 			uncast |= federation.Lane(lane)
 		}
 	}
@@ -105,7 +140,7 @@ func (c *Checker) majorities() (cast, uncast federation.Lanes) {
 
 func (c *Checker) lanes() federation.Lanes { return c.config.office().LanesOf(c.config.Referenda()...) }
 
-// Settled reports whether, in each referendum, a majority agrees on whether the credential has a ballot.
+// Settled reports whether, in each referendum, a majority agrees on whether the credential has a ballot, and on which if it is lodged.
 func (c *Checker) Settled() bool {
 	cast, uncast := c.majorities()
 	return cast|uncast == c.lanes()
@@ -177,7 +212,7 @@ func (c *Checker) lodgedReceipt(origin *record.SeedOrigin, referendum, number in
 	lane := c.keys.Lane(referendum)
 	lodgement, secret := record.Lodge(lane, &c.config.Key, origin.Seed(c.config.Manifest, &c.config.Key, referendum, true), number)
 	for _, signed := range c.lodged {
-		if signed.Answers(lane, lodgement.Member()) {
+		if c.stands(signed) && signed.Answers(lane, lodgement.Member()) {
 			own := signed.Evidence()
 			own.Secret, secret.Origin = secret, origin
 			return own.Receipt()
