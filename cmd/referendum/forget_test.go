@@ -40,6 +40,10 @@ func TestAWalletAndItsReceiptsForgetTheChoice(t *testing.T) {
 		}
 	}
 	keep("held", lodge())
+	// One replica's denial makes a held ballot "not known", for which no check code is printed. It may count all the same.
+	store := must.Get(native.OpenFile(filepath.Join(dir, "held")))
+	forget(must.Get(voter.NewConfig(f.Manifest, wallets["held"].who)), store, []voter.Result{{State: voter.NotKnown}})
+	store.Close()
 	show("held", exitHeld)
 	f.Bustle()
 	keep("lodged", lodge())

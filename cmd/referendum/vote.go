@@ -111,7 +111,9 @@ func (c *voteCmd) Run(ctx context.Context) error {
 func forget(config voter.Config, store voter.Store, results []voter.Result) {
 	var referenda []int
 	for _, result := range results {
-		referenda = append(referenda, result.Referendum)
+		if result.State != voter.NotKnown { // it may yet count, and its check code has not been printed
+			referenda = append(referenda, result.Referendum)
+		}
 	}
 	if err := config.Forget(store, referenda...); err != nil {
 		fmt.Fprintf(os.Stderr, "The wallet still shows your choices, so run the command again to erase them: %v\n", err)
