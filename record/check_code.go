@@ -84,6 +84,26 @@ func (r *Receipt) CheckCode() (CheckCode, bool) {
 	return CheckCode{}, false
 }
 
+// FollowsFrom reports whether one of a voter's check codes gives the token of the receipt's ballot. A token counts
+// once, so that ballot is hers and nobody else's. This needs no secret in the receipt, and says nothing of the choice.
+func (r *Receipt) FollowsFrom(m *federation.Manifest, voter *sig.PrivateKey, codes []CheckCode) bool {
+	token := r.Cast.Token
+	if r.Lodged != nil {
+		if r.Lodged.ballot == nil {
+			return false
+		}
+		token = r.Lodged.ballot.Token()
+	}
+	for _, code := range codes {
+		for try := range Tries {
+			if (SeedOrigin{code, try}).Seed(m, voter, r.Cast.Referendum, r.Lodged != nil).Token() == token {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ShowsChoice reports whether the receipt has a secret or a plain ballot, from which [Receipt.Choice] reads the choice.
 func (r *Receipt) ShowsChoice() bool {
 	return r.secret() != nil || r.Lodged == nil && r.Cast.Encrypted == ""

@@ -25,13 +25,14 @@ import (
 )
 
 type verifyCmd struct {
-	File     string        `arg:"" optional:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
-	Manifest string        `placeholder:"FILE" help:"The frozen manifest. An archive must hold the same one. Without an archive, the default is manifest."`
-	Archive  string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
-	Wait     time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
-	Proofs   string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
-	Code     string        `placeholder:"CODE" help:"The code on your letter. It unlocks a file from the voting page, and is read from standard input if such a file needs it. If the receipts show their choices, it also proves that the ballots are your own."`
-	Evidence string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
+	File      string        `arg:"" optional:"" help:"Your receipts, from the vote command or the voting page; or a proof, which is checked offline."`
+	Manifest  string        `placeholder:"FILE" help:"The frozen manifest. An archive must hold the same one. Without an archive, the default is manifest."`
+	Archive   string        `type:"existingdir" placeholder:"DIR" help:"Check against this archive, offline, and not against the offices."`
+	Wait      time.Duration `help:"Keep asking for this long if there is no total yet, and then ask the offices above yours directly."`
+	Proofs    string        `placeholder:"DIR" help:"Also write each ballot's proof into this directory."`
+	Code      string        `placeholder:"CODE" help:"The code on your letter. It unlocks a file from the voting page, and is read from standard input if such a file needs it. If the receipts show their choices, it also proves that the ballots are your own."`
+	CheckCode string        `placeholder:"CODE" help:"The check code that your device showed, or several with commas between them. With the code on your letter, it proves that the ballots of receipts that show no choice are your own."`
+	Evidence  string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
 
 	locked bool // the file needed the code, so giving it has asked for nothing more
 }
@@ -39,13 +40,13 @@ type verifyCmd struct {
 func (*verifyCmd) Help() string {
 	return `Follows each ballot from its office's sealed log up to the total. Your office is asked for your whole batch, so it cannot tell which ballot is yours.
 
-Receipts show that a ballot is counted, but not whose it is or what it says. The check-choice command shows that.
+Receipts alone show that a ballot is counted. With --check-code they also show that it is your own. The check-choice command shows what it says.
 
 Once the servers have gone on to another vote, give the archive of this one.
 
 If you did not vote, give only --archive. It then shows whether anybody voted in your name, and exits with 0 if nobody did, and with 2 if your code was used.
 
-Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if you give --code for a file that is not locked, and it cannot show that the ballots are those of the code.`
+Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if you give --check-code, or --code for a file that is not locked, and the ballots are not shown to be your own.`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
@@ -75,6 +76,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
+	if err := c.recognise(ctx, m, receipts, own); err != nil {
+		return err
+	}
 	if c.Evidence != "" {
 		if err := native.WriteReceipts(m, c.Evidence, voter.EncodeEvidence(m, receipts)); err != nil {
 			return err
@@ -83,13 +87,33 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	return cmp.Or(c.follow(ctx, m, archive, receipts, own), c.unproven(m, own))
 }
 
-// unproven fails if the voter has given her code in order to learn that the ballots are her own, and one has not been shown
-// to be. A receipt that has forgotten its choice cannot show that, and nor can an honest one of an older vote.
-func (c *verifyCmd) unproven(m *federation.Manifest, own []bool) error {
-	if strings.TrimSpace(c.Code) == "" || c.locked || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
+// recognise marks as own each ballot whose token follows from the voter's two codes, if she has given a check code.
+func (c *verifyCmd) recognise(ctx context.Context, m *federation.Manifest, receipts []*record.Receipt, own []bool) error {
+	if c.CheckCode == "" {
 		return nil
 	}
-	return exitError{"not known: this file cannot show that the ballots are your own. The check-choice command can, with your check code", exitNotKnown}
+	codes, err := record.ParseCheckCodes(c.CheckCode)
+	if err == nil && strings.TrimSpace(c.Code) == "" {
+		c.Code, err = ask(ctx, codePrompt)
+	}
+	if err != nil {
+		return err
+	}
+	config, err := voterOfCode(m, c.Code)
+	for i := 0; i < len(receipts) && err == nil; i++ {
+		own[i] = own[i] || receipts[i].FollowsFrom(m, &config.Key, codes)
+	}
+	return err
+}
+
+// unproven fails if the voter has given her code in order to learn that the ballots are her own, and one has not been shown
+// to be. A receipt that has forgotten its choice shows that only with the check code, and one of an older vote never.
+func (c *verifyCmd) unproven(m *federation.Manifest, own []bool) error {
+	asked := c.CheckCode != "" || strings.TrimSpace(c.Code) != "" && !c.locked
+	if !asked || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
+		return nil
+	}
+	return exitError{"not known: nothing shows that these ballots are your own. That takes your receipts, and --check-code with the check code of each of your visits. If you gave those, tell your office", exitNotKnown}
 }
 
 // openReceipts also says of each receipt whether it proves that its ballot is the voter's own.
@@ -185,6 +209,8 @@ func ballotWords(m *federation.Manifest, receipt *record.Receipt, own bool) stri
 	referendum := &m.Referenda[receipt.Cast.Referendum]
 	choice, err := receipt.Choice(m)
 	switch {
+	case err != nil && own:
+		return referendum.ID + ": an encrypted choice"
 	case err != nil:
 		return referendum.ID + ": an encrypted choice, on a ballot that may be anybody's"
 	case !own:
@@ -266,7 +292,7 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, own bool
 	} else if _, err := receipt.Choice(m); err == nil {
 		fmt.Fprintln(stdout, "  This does not show that your vote counts. That takes your code, as --code, and a receipt from release 0.11.0 or later.")
 	} else if m.Version >= federation.LineageVersion {
-		fmt.Fprintln(stdout, "  Only \"referendum check-choice\" on a second device shows whose ballot this is, and what it says.")
+		fmt.Fprintln(stdout, "  Your check code, as --check-code, shows whose ballot this is. Only \"referendum check-choice\" shows what it says.")
 	}
 	return nil
 }

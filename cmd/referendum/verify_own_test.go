@@ -126,6 +126,24 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 		verify(exitNotKnown, file, "--code", bob.Code())
 	}
 
+	// Her check code tells her own download, which has no choice, from a stranger's that is locked under her code.
+	codeOf := func(b ballotOf) string {
+		code, _ := b.receipt.CheckCode()
+		return code.Text()
+	}
+	for _, b := range []ballotOf{honest, shuffled[0]} {
+		said := verify(0, f.Download(b.who, must.Get(b.receipt.WithoutChoice(f.Manifest))), "--code", b.who.Code(), "--check-code", codeOf(b))
+		if !strings.HasPrefix(said, "rail: an encrypted choice\n") || !strings.Contains(said, "is your own") {
+			t.Errorf("of a voter's own download, it says:\n%s", said)
+		}
+	}
+	for _, b := range []ballotOf{shuffled[0], shuffled[1]} { // a cheat may show her either check code
+		said := verify(exitNotKnown, f.Download(shuffled[1].who, shuffled[0].receipt.Evidence()), "--code", shuffled[1].who.Code(), "--check-code", codeOf(b))
+		if !strings.Contains(said, "may be anybody's") || strings.Contains(said, "is your own") {
+			t.Errorf("it claims too much:\n%s", said)
+		}
+	}
+
 	// A receipt that has forgotten its choice still leads to the very ballot, and to no other.
 	for status, b := range map[int]ballotOf{0: honest, exitFailure: displaced} {
 		b.receipt = must.Get(b.receipt.WithoutChoice(f.Manifest))
