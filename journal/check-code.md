@@ -32,7 +32,7 @@ One connection would do if a majority signed a fresh statement of which runs the
 
 A held ballot keeps no bytes for resending. An office asks for it again only after it has denied holding it, and the voter then chooses anew. A vote under manifest 5 forgets nothing, since its receipts are its only check.
 
-A receipt without a seed cannot show whose ballot it is, and an honest one looks like a stranger's evidence. So `verify` now answers only whether a ballot is counted, and points to `check-choice`. It exits with 0 for the page's locked file, as scripts for 0.10.0 expect. It still exits with 3 if a code is given for a plain file that cannot show ownership, since the code can then be meant for nothing else.
+A receipt without a seed cannot show whose ballot it is, and an honest one looks like a stranger's evidence. So `verify` exits with 3 whenever it has the letter's code and nothing shows that the ballots are the voter's own. With `--check-code` it makes her token again, which does show that.
 
 ## Cost
 

@@ -1049,7 +1049,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement | Under manifest 6 such an order needs a stamp, and `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` demands that it fails without one. The check restored the demand, here and in `TestReplaceAnOfficial`, that the audit lists the order | a model that had not written the change |
 | The closings of `verifier/test/closer.js` | They have the records of four recorders where all six keepers record | Two no longer do there, so each forgery would have been refused for that, and not for its own lie | a model that had not written the change |
 | `cmd/referendum`: `TestVoteAndVerify`, `TestLodgeAndVerify` and the second `vote` in `amend_test.go` read the choice from stored receipts, or from a later run | The first two read it with `check-choice`, and the third expects `rail: saved`. The refusal to overwrite a choice with evidence is tried on a file that still has one | Wallets and receipts [forget the choice](check-code.md) | not yet |
-| `TestVerifyCallsNoBallotOnesOwnThatIsNot`: a locked file of a stranger's evidence gave status 3 | It gives 0, and must still say that the ballot may be anybody's. **This is weaker.** `TestASecondDeviceShowsWhatTheFirstHasCast` has the cheat raise an alarm in its place | An honest page's download is now just such a file, and the code only unlocks it | not yet |
+| `TestVoteAndVerify`: `verify --code` gave status 0 for an honest locked file | It does so with `--check-code`. Without that it gives 3, as `TestVerifyCallsNoBallotOnesOwnThatIsNot` demands for a stranger's locked evidence | Once the choice is forgotten, only the check code tells the two files apart | not yet |
 | `internal/web/page`: `shareBrowser`, `askAfterClose`, `checkFile`, `reachFloor`, `checkCount`, `castTwice`, the full disk in `waiting_test.go`, and `stumble` read the choice on a later visit, or from a downloaded file | Those visits must show no choice. Where the test depends on the choice, it reads it from the screen that first gave the answer. `checkOnASecondDevice` has the demand that "no answer" is recorded apart | The same | not yet |
 | `TestAllThatAVoterFetchesBeforeCastIsSmall` counted every script | It leaves out `check.js` and `check.json`, with the same limits. `checkOnASecondDevice` fails if a voter who does not check fetches either | They are loaded on demand | not yet |
 | `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | a model that had not written the change |

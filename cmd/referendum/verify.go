@@ -33,8 +33,6 @@ type verifyCmd struct {
 	Code      string        `placeholder:"CODE" help:"The code on your letter. It unlocks a file from the voting page, and is read from standard input if such a file needs it. If the receipts show their choices, it also proves that the ballots are your own."`
 	CheckCode string        `placeholder:"CODE" help:"The check code that your device showed, or several with commas between them. With the code on your letter, it proves that the ballots of receipts that show no choice are your own."`
 	Evidence  string        `placeholder:"FILE" help:"Also write the receipts without their lock and their choices, to show them to others."`
-
-	locked bool // the file needed the code, so giving it has asked for nothing more
 }
 
 func (*verifyCmd) Help() string {
@@ -46,7 +44,7 @@ Once the servers have gone on to another vote, give the archive of this one.
 
 If you did not vote, give only --archive. It then shows whether anybody voted in your name, and exits with 0 if nobody did, and with 2 if your code was used.
 
-Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if you give --check-code, or --code for a file that is not locked, and the ballots are not shown to be your own.`
+Exits with 0 if every ballot is counted, 2 if one is not, and 3 if that is not known yet, or if you give a code, and the ballots are not shown to be your own.`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
@@ -106,11 +104,10 @@ func (c *verifyCmd) recognise(ctx context.Context, m *federation.Manifest, recei
 	return err
 }
 
-// unproven fails if the voter has given her code in order to learn that the ballots are her own, and one has not been shown
-// to be. A receipt that has forgotten its choice shows that only with the check code, and one of an older vote never.
+// unproven fails if the voter has given a code, and a ballot has not been shown to be her own.
+// A receipt that has forgotten its choice shows that only with the check code, and one of an older vote never.
 func (c *verifyCmd) unproven(m *federation.Manifest, own []bool) error {
-	asked := c.CheckCode != "" || strings.TrimSpace(c.Code) != "" && !c.locked
-	if !asked || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
+	if c.CheckCode == "" && strings.TrimSpace(c.Code) == "" || m.Version < federation.LineageVersion || !slices.Contains(own, false) {
 		return nil
 	}
 	return exitError{"not known: nothing shows that these ballots are your own. That takes your receipts, and --check-code with the check code of each of your visits. If you gave those, tell your office", exitNotKnown}
@@ -121,7 +118,7 @@ func (c *verifyCmd) openReceipts(ctx context.Context, m *federation.Manifest, fi
 	var config voter.Config
 	switch receipts, err = voter.OpenReceipts(m, file); {
 	case errors.Is(err, voter.ErrLocked):
-		if c.locked = true; c.Code == "" {
+		if c.Code == "" {
 			if c.Code, err = ask(ctx, codePrompt); err != nil {
 				return nil, nil, err
 			}

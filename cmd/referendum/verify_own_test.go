@@ -112,7 +112,7 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 	}
 
 	// Without the code, or without the secret, nothing says whose a ballot is.
-	for _, said := range []string{verify(0, plain(honest)), verify(0, f.Download(bob, shuffled[0].receipt.Evidence()), "--code", bob.Code())} {
+	for _, said := range []string{verify(0, plain(honest)), verify(exitNotKnown, f.Download(bob, shuffled[0].receipt.Evidence()), "--code", bob.Code())} {
 		if heading, _, _ := strings.Cut(said, "\n"); !strings.Contains(heading, "may be anybody's") || strings.Contains(said, "is your own") {
 			t.Errorf("it claims too much:\n%s", said)
 		}

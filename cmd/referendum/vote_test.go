@@ -133,8 +133,8 @@ func TestVoteAndVerify(t *testing.T) {
 	vote(exitFailure, bob, "bob") // it is locked
 	wallet.Close()
 	vote(exitNotKnown, bob, "bob", "--timeout", "1ns")
-	vote(0, bob, "bob")
-	vote(0, bob, "bob", "park=no") // which he had only left out
+	bobsCodes := checkCodeIn(printedBy(t, func() { vote(0, bob, "bob") }))
+	bobsCodes += "," + checkCodeIn(printedBy(t, func() { vote(0, bob, "bob", "park=no") })) // which he had only left out
 
 	withChoice := f.LodgeAs(f.Resident(), 1, nil)
 	stopNeighbours()
@@ -147,7 +147,7 @@ func TestVoteAndVerify(t *testing.T) {
 	must.Do(os.WriteFile(in("download"), append([]byte("From the page.\n\n"), config.LockReceipts(must.Get(os.ReadFile(in("bob.receipts"))))...), 0o600))
 	exits(exitFailure, "verify", "--code", ann.Code(), in("download"))
 	exits(exitFailure, "verify", "--code", bob.Code(), "--evidence", in("ann"), in("download")) // which would replace her wallet
-	exits(0, "verify", "--code", bob.Code(), "--evidence", in("evidence"), in("download"))
+	exits(0, "verify", "--code", bob.Code(), "--check-code", bobsCodes, "--evidence", in("evidence"), in("download"))
 	exits(0, "verify", in("evidence"))
 	must.Do(os.WriteFile(in("with choice"), voter.EncodeReceipts(f.Manifest, []voter.Result{{Receipt: withChoice}}), 0o600))
 	exits(exitFailure, "verify", "--evidence", in("ann.receipts"), in("bob.receipts")) // which would be gone
