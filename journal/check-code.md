@@ -59,4 +59,23 @@ Taking the choice out of a lodged receipt means making its ballot again. The pag
 - A voter who gives the code of only one of her two visits gets the alarm for the other's questions. Its words tell her to add that code.
 - A false page can claim that it showed the code on an earlier visit. The honest page tells her to report it if she never saw one, but the false one need not.
 - A browser may keep an overwritten wallet in its files for a while, encrypted under the letter's code.
-- Nobody who did not write the design has attacked it yet.
+- The ballots of one visit share a check code. While one of them has no answer the wallet keeps that code, and with the letter it shows the choices of the others. The stored choices also go only once all have an answer.
+- A voter whose letter was replaced after one question had closed must check that question with her old letter. The new one shows "not voted" there.
+
+## A check by a model that had not written the change
+
+It read the code, and tested what it found. It ran no browser.
+
+| Found | Mended by |
+| --- | --- |
+| **One lying replica could show a choice that does not count.** Officials cancel a code and undo that, which withdraws a held "no". The first device then casts "yes", or nothing. The replica hands over the old receipt, and the check showed "no, held" | Each replica's word names the lodgement, and a held one is shown only if a majority names it |
+| `vote` forgot a held ballot that a replica had denied, although it had printed no check code for it | It keeps a ballot that is not known yet, as the page does |
+| `verify` could not tell an honest download from a stranger's locked evidence | `--check-code`, from which it makes the voter's token again |
+
+These held, by reading:
+
+- A ballot of a run, or a saved lodgement, is found only if a majority has signed for the very ballot that the voter's key gives.
+- Nothing that a check sends depends on a check code. A replica answers only the credential's own signature, and a check waits for signatures beside the voters of that run.
+- A ballot that has its answer leaves no token of a failed run, and no other lodgement, in the wallet.
+
+The storms excuse a missing ballot only if it was held, the verdict is "not voted", and a replica says that the code is cancelled in that question. The real device then says "cancelled", so that is no false alarm. The oracle takes one replica's word for it where the device asks a majority, which is the same as long as no replica of the storm lies about that.

@@ -1048,10 +1048,10 @@ A test stands here if its demand changed. Each replacement is checked by a model
 | The fixtures that list held voters, in `audit/pool_test.go`, `audit/undecided_test.go` and `voter/verify_lodged_test.go` | The same, with the mark for a held ballot | Only marked voters count as dropped. The old fixture is now the case "listed without the mark", which must break a receipt | a model that had not written the change |
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement | Under manifest 6 such an order needs a stamp, and `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` demands that it fails without one. The check restored the demand, here and in `TestReplaceAnOfficial`, that the audit lists the order | a model that had not written the change |
 | The closings of `verifier/test/closer.js` | They have the records of four recorders where all six keepers record | Two no longer do there, so each forgery would have been refused for that, and not for its own lie | a model that had not written the change |
-| `cmd/referendum`: `TestVoteAndVerify`, `TestLodgeAndVerify` and the second `vote` in `amend_test.go` read the choice from stored receipts, or from a later run | The first two read it with `check-choice`, and the third expects `rail: saved`. The refusal to overwrite a choice with evidence is tried on a file that still has one | Wallets and receipts [forget the choice](check-code.md) | not yet |
+| `cmd/referendum`: `TestVoteAndVerify`, `TestLodgeAndVerify` and the second `vote` in `amend_test.go` read the choice from stored receipts, or from a later run | The first two read it with `check-choice`, and the third expects `rail: saved`. The refusal to overwrite a choice with evidence is tried on a file that still has one | Wallets and receipts [forget the choice](check-code.md) | a model that had not written the change |
 | `TestVoteAndVerify`: `verify --code` gave status 0 for an honest locked file | It does so with `--check-code`. Without that it gives 3, as `TestVerifyCallsNoBallotOnesOwnThatIsNot` demands for a stranger's locked evidence | Once the choice is forgotten, only the check code tells the two files apart | not yet |
-| `internal/web/page`: `shareBrowser`, `askAfterClose`, `checkFile`, `reachFloor`, `checkCount`, `castTwice`, the full disk in `waiting_test.go`, and `stumble` read the choice on a later visit, or from a downloaded file | Those visits must show no choice. Where the test depends on the choice, it reads it from the screen that first gave the answer. `checkOnASecondDevice` has the demand that "no answer" is recorded apart | The same | not yet |
-| `TestAllThatAVoterFetchesBeforeCastIsSmall` counted every script | It leaves out `check.js` and `check.json`, with the same limits. `checkOnASecondDevice` fails if a voter who does not check fetches either | They are loaded on demand | not yet |
+| `internal/web/page`: `shareBrowser`, `askAfterClose`, `checkFile`, `reachFloor`, `checkCount`, `castTwice`, the full disk in `waiting_test.go`, and `stumble` read the choice on a later visit, or from a downloaded file | Those visits must show no choice. Where the test depends on the choice, it reads it from the screen that first gave the answer. `checkOnASecondDevice` has the demand that "no answer" is recorded apart | The same | a model that had not written the change |
+| `TestAllThatAVoterFetchesBeforeCastIsSmall` counted every script | It leaves out `check.js` and `check.json`, with the same limits. `checkOnASecondDevice` fails if a voter who does not check fetches either | They are loaded on demand | a model that had not written the change |
 | `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | a model that had not written the change |
 | `remote.TestAQuickLiarHidesNoMajoritysNo` | The case "a quick liar" of `majority.TestEachReadGivesAValueOrAbsentOrUnknown` | The function moved. The same answers now go to all three kinds of read. `remote.TestOneReplicaCannotSayThatNothingIsThere` demands that the error is "not sealed" | a model that had not written the change |
 | `TestRecovery` | The same test, which now waits until LV has recorded NORTH's seal before it audits | `recover` ends when the town has sealed. On busy cores the audit could come before the parent had the seal, and rightly said that it was incomplete. No assertion changed | a model that had not written the change |
