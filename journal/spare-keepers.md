@@ -34,6 +34,17 @@ An entry goes first to a majority of each of four offices, which is eight replic
 
 `overload-at-close` ran three times in turn on 9de171df and on e94abc19, which has six keepers among other changes. All six runs served every voter. The servers took 1.94, 2.03 and 1.36 ms of CPU for a voter before, and 2.61, 2.05 and 1.57 ms after. Only the last pair had a quiet host, and it differs by 16%. In one run each of a city at 200 voters a second, the leader's link carried 38.6 packets for a voter before, and 50.8 after. Neither cost has been traced to the keepers alone.
 
+`rush.json` then ran three times in turn on 0.10.0 and on 9e0c78a9, with seed 20270110, on 32 cores. That commit has six keepers, [their reports in every certificate](liar-beside-an-old-disk.md) and [the guestbook](guestbook.md). No run broke a promise, and 99.91% voted in each.
+
+| | 0.10.0 | 9e0c78a9 |
+| --- | --- | --- |
+| Servers' CPU for a voter, in ms | 6.2, 6.0, 5.9 | **8.0, 8.2, 7.4** |
+| p99 of the service, in seconds | 1.40, 1.10, 1.03 | **5.00, 6.32, 1.48** |
+| p99 of the whole wait, in seconds | 13.7 in each | 15.9, 17.4, 13.8 |
+| The total, in seconds | 2.9, 2.9, 3.0 | **31.2, 30.8,** 4.5 |
+
+So the three changes together cost about a third more CPU, nearly all of it outside the largest office. In two runs the median wait rose to 2.5 and 3.6 s, so we take it that the machine was full. The late totals of those two were not traced, and no run has measured each change alone.
+
 ## Evidence
 
 The storms of the smaller federations ran with six keepers for 400 new seeds each: all faults, every office at once, joint losses of two kinds, a liar, and replaced machines. None of those 2,400 lost an entry or failed to recover. The model of `replica` finds no loss with six keepers in 2.2 million states, with up to three terms.
