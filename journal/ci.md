@@ -68,6 +68,7 @@ The longest lane beside the others is the race detector, where the tests of `vot
 - Simulations and linters run under `SCHED_IDLE`, and may get no CPU for a long time: one trivial step waited 38 s on full cores. So nothing with a limit in real time may be in those lanes. A planted bug must show within three minutes, and therefore has a lane of its own.
 - With autogroup, Linux shares a core between sessions first. An idle task gives way only within its own session, so idle jobs in another terminal still slow CI.
 - In the full run two overloads failed, at a CPU pressure of 55 to 61% and with 12 s of steal time a core. Nothing else of CI ran then. We did not establish the cause. Both passed in the later run on an idle machine, and in three runs each on another, as they did on 0.10.0.
+- On 9e0c78a9, `overload-32` served 41% against its floor of 60%, while the host stole 46 s from each core and the simulated voters lagged by 1.5 s. On a quiet host that commit served 95, 92 and 87%, in turn with 82, 89 and 85% for 8f02eadc. So a busy host can still fail a run.
 - Lanes write to `dist/` while others look for packages, so `go.mod` ignores that directory.
 
 ### Two cores

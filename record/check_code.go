@@ -86,7 +86,7 @@ func (r *Receipt) CheckCode() (CheckCode, bool) {
 
 // FollowsFrom reports whether one of a voter's check codes gives the token of the receipt's ballot. A token counts
 // once, so that ballot is hers and nobody else's. This needs no secret in the receipt, and says nothing of the choice.
-func (r *Receipt) FollowsFrom(m *federation.Manifest, voter *sig.PrivateKey, codes []CheckCode) bool {
+func FollowsFrom(m *federation.Manifest, r *Receipt, voter *sig.PrivateKey, codes []CheckCode) bool {
 	token := r.Cast.Token
 	if r.Lodged != nil {
 		if r.Lodged.ballot == nil {

@@ -99,7 +99,7 @@ func (c *verifyCmd) recognise(ctx context.Context, m *federation.Manifest, recei
 	}
 	config, err := voterOfCode(m, c.Code)
 	for i := 0; i < len(receipts) && err == nil; i++ {
-		own[i] = own[i] || receipts[i].FollowsFrom(m, &config.Key, codes)
+		own[i] = own[i] || record.FollowsFrom(m, receipts[i], &config.Key, codes)
 	}
 	return err
 }
