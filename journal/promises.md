@@ -1044,6 +1044,7 @@ A test stands here if its demand changed. Each replacement is checked by a model
 
 | Test | Replacement | Why | Checked by |
 | --- | --- | --- | --- |
+| The planted bugs `a leader that logs no waiters` and `a new leader that misses nobody` | The first also takes out the guestbook, and the second quotes the line as it now reads. Their tests and expected failures are the same | The guestbook now hands in the joins that a leader has not logged, so the first bug alone does no harm | not yet |
 | `audit.TestOnlyTheTrueSplitOfASharedBoxPasses`, which was marked, and `TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord` | `TestTheAuditOfPaperPassesOnlyTheTrueSplitOfASharedBox` and `TestTheSplitOfASharedBoxIsTheOfficesWordUnderAnOlderManifest` | The first also demands that the true split passes. The note is now only for manifest 5. The fixture's hamlet now has the four paper voters that its returns always claimed | a model that had not written the change |
 | The fixtures that list held voters, in `audit/pool_test.go`, `audit/undecided_test.go` and `voter/verify_lodged_test.go` | The same, with the mark for a held ballot | Only marked voters count as dropped. The old fixture is now the case "listed without the mark", which must break a receipt | a model that had not written the change |
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement | Under manifest 6 such an order needs a stamp, and `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` demands that it fails without one. The check restored the demand, here and in `TestReplaceAnOfficial`, that the audit lists the order | a model that had not written the change |

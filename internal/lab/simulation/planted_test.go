@@ -139,6 +139,8 @@ var plantedBugs = []struct {
 	}}},
 	{"a leader that logs no waiters", "TestAFailoverForgetsNobodyWhoHadJustJoined", "voters not served", []patch{{
 		lineDir + "line.go", "l.logWaiters()", "if !BUG { @ }",
+	}, {
+		"internal/node/municipal/guestbook/guestbook.go", "b.news(j.Waiter); j.Lanes != 0", "@ && !BUG", // or the doors would hand them in
 	}}},
 	{"a waiter whose word was not taken", "TestTheNextLeaderServesAVoter", "a latecomer has voted", []patch{{
 		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",
