@@ -48,7 +48,7 @@ The second profile is e81d3554 with the first four changes, on cores that other 
 | A rehearsed replica sees its sockets between faults | | | not profiled |
 
 Only the third and fourth make a real replica cheaper. The others take the rehearsal's own cost out of the replicas' way.
-The fifth was [undone](promises.md#the-third-check-of-090), since it eased the scenario. The results below with all six still had it.
+The fifth was [undone](earlier-checks.md#the-third-check-of-090), since it eased the scenario. The results below with all six still had it.
 
 The last one ends a difference from real replicas. One that a fault might touch could not look at a ClientHello, or see that a caller had left.
 When it was crowded, its peers waited in the lobby with the voters, and it began handshakes with callers who had gone.

@@ -26,7 +26,7 @@ Nothing else was to change, so the simulator's digest of every event, with its t
 Two planted bugs had already escaped at e0fdd5b8, and each now has a test of its own.
 
 - **A whole restart whose claim is held narrowly.** Its old test's claim is a fence, which now needs a reading anyway. That of `TestWholeRestartWaitsUntilItsClaimIsHeldWidely` is no fence.
-- **A receipt before a majority's sync.** Three minutes of storms did not show it, and making all work uneven did not help. [Storms show it in under one seed in a hundred](promises.md#the-second-check-of-090), as in 0.8.0, probably because a receipt waits for other syncs too.
+- **A receipt before a majority's sync.** Three minutes of storms did not show it, and making all work uneven did not help. [Storms show it in under one seed in a hundred](earlier-checks.md#the-second-check-of-090), as in 0.8.0, probably because a receipt waits for other syncs too.
   `TestNoReceiptOvertakesASlowSync` delays only work that starts when a run's entry arrives, and catches it in 4 seeds of 40.
 
 ## What a keeper stores
