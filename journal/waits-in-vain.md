@@ -46,7 +46,3 @@ Eight tests of the simulation fail with the patch, and pass without it. One scri
 - **Four no longer get their run:** `TestACrowdOfLatecomersShuffles`, `TestABallotMovedToAnEarlierRunHasItsReceipt`, `TestADoorWithABadLinkKeepsNoVoter` and `TestPacketsThatStopShowABlackoutInARunThatMostHaveAnswered`. The first demands a run of a crowd that comes in a burst, so the rule may be too quick to give up on one.
 
 No real run has measured the patch.
-
-## The last batch's signature
-
-[offer-cut.patch](offer-cut.patch) is a separate change of three lines, which also waits to be merged. At the close, the leader asks for the signatures of the last batch before its followers have applied the close, and asks again only after 200 ms. With the patch the followers offer theirs. A trial on 0.10.0 with eight towns had the total after 0.60 and 0.63 s, against 0.77 and 0.82 s. The eight tests above pass with it.

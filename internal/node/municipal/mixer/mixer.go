@@ -198,6 +198,9 @@ func (x *Mixer) followBox(q *queue) {
 		j.id = j.lane.BatchID(j.batch)
 		j.bytes = len(j.batch.Members) * lodging.DepositSize(record.Choices(x.m, q.referendum))
 		q.jobs = append(q.jobs, j)
+		if !x.status.Leading { // the leader's question usually comes before the entry is applied here, and is repeated only after a tick
+			x.Cosign.Offer(record.PurposeCut, record.CutBody(j.lane, j.batch), x.status.Leader)
+		}
 	}
 }
 
