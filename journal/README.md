@@ -89,6 +89,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [brake](brake.md) | Cutting the load when links lose packets, so that an office recovers from a pile-up | Current |
 | [city](city.md) | How much one office carries | Current |
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the hardware's limit | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
 | [open-connection](open-connection.md) | A connection that is open before Cast | Current |

@@ -49,6 +49,7 @@ func (r *run) conclude(logs *check.Logs) *report.Partial {
 	if err != nil {
 		r.problem(fmt.Errorf("reading the replicas' logs: %w", err))
 	}
+	r.addSteps(serverLogs)
 	broken := slices.Concat(judgement.Violations, r.checker.Answers(r.answers, r.audited), r.checker.ServerLogs(serverLogs, r.witnesses))
 
 	// A replica may still crash, and so add to the problems: return a copy.

@@ -14,6 +14,7 @@
 //	history   is the record of what clients sent and got back
 //	check     holds that record against the promises
 //	figures   computes waits and counts from it
+//	timeline  says where the time went
 //	report    merges the machines' findings
 package rehearsal
 

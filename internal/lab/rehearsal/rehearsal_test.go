@@ -24,11 +24,13 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/long"
+	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/internal/lab/rehearsal/stage"
+	"referendum/internal/lab/rehearsal/timeline"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/wire"
@@ -150,10 +152,26 @@ func TestTown(t *testing.T) {
 	if share := float64(r.Voters.Dropouts) / float64(r.Voters.Arrived); share < 0.045 || share > 0.085 {
 		t.Errorf("%.1f%% dropped out", 100*share)
 	}
+	expectEveryStep(t, r)
 	m := manifestIn(t, o.Dir)
 	expectNoReplicaLeft(t, m)
 	expectHistoryStandsAlone(t, o.Dir, m, r)
 	expectOnlyDocumentedFields(t, o.Dir)
+}
+
+// expectEveryStep fails if the replicas no longer log a line, or show a metric, that the timeline is made from.
+func expectEveryStep(t *testing.T, r *report.Report) {
+	t.Helper()
+	for _, phase := range r.Timeline.Phases {
+		if phase.Offices.Count == 0 || phase.Offices.Last >= figures.Unserved {
+			t.Errorf("not every office finished the phase %q: %+v", phase.Name, phase.Offices)
+		}
+	}
+	for _, name := range timeline.Timed {
+		if r.Timeline.Replicas[name].Count == 0 {
+			t.Errorf("no replica has timed a %s", name)
+		}
+	}
 }
 
 // expectOnlyDocumentedFields looks for each field of a status and each metric in

@@ -7,14 +7,17 @@ import (
 	"math"
 	"os"
 	"sync"
+	"time"
 
 	"referendum/api/remote"
 	"referendum/internal/lab/rehearsal/check"
 	"referendum/internal/lab/rehearsal/crowd"
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
+	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/lab/rehearsal/report"
 	"referendum/internal/lab/rehearsal/stage"
+	"referendum/internal/lab/rehearsal/timeline"
 	"referendum/record"
 	"referendum/sig"
 )
@@ -41,6 +44,8 @@ type run struct {
 	history *history.Writer
 	voters  []*crowd.Process
 	callOff context.CancelCauseFunc
+	began   time.Time
+	atFirst timeline.Sample // the machine's accounts at that time
 	// auditors has a place for each request for proofs that may be under way.
 	auditors chan struct{}
 	// votersIn counts each referendum's voters, on this machine and on all.
@@ -59,6 +64,7 @@ type run struct {
 
 func newRun(o Options) *run {
 	return &run{
+		began: time.Now(), atFirst: timeline.Take(proc.Usage{}),
 		options: o, stories: map[int][]*figures.Story{}, faults: map[int][]history.Fault{},
 		totals: map[int]*record.SignedSeal{}, sightings: map[[32]byte]bool{}, audited: map[check.Place]*record.SignedSeal{},
 		partial: &report.Partial{
@@ -176,6 +182,11 @@ func (r *run) startRecord() *history.Start {
 // vote lasts from the first enquiry until every total is in, and keeps the replicas'
 // accounts for just that time.
 func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	voting, over := context.WithCancel(ctx)
+	defer over()
+	following.Go(func() { r.followAccounts(voting) })
 	r.checkReady(ctx)
 	r.Clock.Await(ctx.Done(), -r.Scenario.Lead())
 	before := r.Fleet.Usage()
@@ -184,8 +195,6 @@ func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 		return
 	}
 	r.say("Voting is open, and closes after %g s.", r.Scenario.LastClose())
-	var following sync.WaitGroup
-	voting, over := context.WithCancel(ctx)
 	following.Go(func() { r.followLoad(voting) })
 	r.awaitTotals(ctx, published)
 	over()
@@ -198,6 +207,7 @@ func (r *run) vote(ctx context.Context, published func(*record.SignedSeal)) {
 		cost := report.ReplicaCost{Office: id.Office, Replica: id.Replica, CPU: after.CPU - before[id].CPU, PeakRSS: after.PeakRSS}
 		r.update(func(p *report.Partial) { p.Replicas = append(p.Replicas, cost) })
 	}
+	r.readMetrics(ctx)
 }
 
 // checkReady notes a machine that is late. The others do not wait for it.

@@ -76,6 +76,7 @@ func (p *Publisher) Publish(seal *record.Seal) {
 	if p.published[seal.Referendum] != nil {
 		return
 	}
+	p.host.Log().Info("counted", "referendum", p.m.Referenda[seal.Referendum].ID)
 	// Each replica pushes first to the parent's replica of its own number. That
 	// makes three disjoint paths, so a dead replica at either end delays nothing.
 	pub := &publication{seal: seal, target: p.self.Replica, acked: map[federation.ReplicaID]bool{}}

@@ -3,6 +3,7 @@ package figures
 import (
 	"math"
 	"slices"
+	"strconv"
 )
 
 // overdue is the wait, in seconds, from which a voter counts toward a backlog.
@@ -18,6 +19,10 @@ type Flow struct {
 	// Overdue has the change in the number of those who never vanished, and have waited too long.
 	Overdue map[int]int64
 	Dials   int64
+	// Done is when the last of those who never vanished could leave.
+	Done float64
+	// Service has the office's part of the measure of that name.
+	Service Histogram
 }
 
 func (t *Tally) flowOf(office int) *Flow {
@@ -32,7 +37,8 @@ func (f *Flow) merge(other *Flow) {
 	addAll(f.Counted, other.Counted)
 	addAll(f.Served, other.Served)
 	addAll(f.Overdue, other.Overdue)
-	f.Dials += other.Dials
+	f.Dials, f.Done = f.Dials+other.Dials, max(f.Done, other.Done)
+	f.Service.Merge(other.Service)
 }
 
 // addFlow adds an honest voter who came in time, at any office. The other figures leave out offices that have failed.
@@ -51,10 +57,29 @@ func (t *Tally) addFlow(story *Story, c Circumstances) {
 	if at, served := story.mayLeave(); served {
 		until = at
 		f.Served[int(at)]++
+		if !story.vanished {
+			f.Done = max(f.Done, at)
+		}
 	}
 	if from, to := int(math.Ceil(story.arrival+overdue)), int(until); from < to && !story.vanished {
 		f.Overdue[from]++
 		f.Overdue[to]--
+	}
+}
+
+// Span is the seconds of arrivals that [ServiceFrom] takes together.
+const Span = 10
+
+// ServiceFrom returns the measure for the part of Service whose voters arrived in the same Span as some second.
+func ServiceFrom(second int) Measure {
+	return Service + Measure("/from/"+strconv.Itoa(second/Span*Span))
+}
+
+// addService adds a service time. That of a voter who met no fault is also kept by office and by arrival, to find the slowest.
+func (t *Tally) addService(measure Measure, office int, arrival, seconds float64) {
+	if t.Of(measure).Add(seconds); measure == Service {
+		t.flowOf(office).Service.Add(seconds)
+		t.Of(ServiceFrom(int(arrival))).Add(seconds)
 	}
 }
 

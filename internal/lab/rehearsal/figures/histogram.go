@@ -6,6 +6,7 @@
 package figures
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -13,6 +14,14 @@ import (
 
 // Unserved is the service time of a voter who got no receipt.
 const Unserved = 1e9
+
+// Seconds returns a time as a report prints it.
+func Seconds(s float64) string {
+	if s >= Unserved {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f", s)
+}
 
 // A Histogram counts values. For percentiles they are rounded up to three
 // significant digits, or to a millionth if that is coarser.
@@ -53,6 +62,16 @@ func (h *Histogram) Len() (n int64) {
 		n += times
 	}
 	return n
+}
+
+// Sum returns the sum of the values, once they are rounded. It leaves out the unserved.
+func (h *Histogram) Sum() (sum float64) {
+	for millionths, times := range h.Counts {
+		if value := float64(millionths) / 1e6; value < Unserved {
+			sum += value * float64(times)
+		}
+	}
+	return sum
 }
 
 // Above returns how many values exceed one, once they are rounded.

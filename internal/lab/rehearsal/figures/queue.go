@@ -20,6 +20,7 @@ const (
 // If they ran on several machines, their Queues are merged first. It is kept
 // small for that journey: times are whole milliseconds.
 type Queue struct {
+	Office  int
 	Stays   []Stay
 	Runs    map[RunKey]Run
 	Bundles map[BundleKey]Bundle
@@ -85,7 +86,7 @@ func NewQueue() *Queue { return &Queue{Runs: map[RunKey]Run{}, Bundles: map[Bund
 
 // Merge adds the voters of another machine.
 func (q *Queue) Merge(other *Queue) {
-	q.Stays = append(q.Stays, other.Stays...)
+	q.Office, q.Stays = other.Office, append(q.Stays, other.Stays...)
 	for key, run := range other.Runs {
 		q.addRun(key, run)
 	}
@@ -121,7 +122,7 @@ func (t *Tally) AddQueue(mixing scenario.Mixing, q *Queue) {
 		if stay.Run == 0 { // they lodged without an invitation, so no patience is taken off
 			from = max(stay.Floor, stay.Arrived)
 		}
-		t.Of(stay.Measure).Add((stay.Arrived + stay.Receipt - from).seconds())
+		t.addService(stay.Measure, q.Office, stay.Arrived.seconds(), (stay.Arrived + stay.Receipt - from).seconds())
 		t.addPath(stay, from)
 		if stay.Measure == Service && !stay.Lodged {
 			t.Of(StepStart).Add((q.Runs[stay.Run].Start - from).seconds())

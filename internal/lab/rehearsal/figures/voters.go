@@ -25,6 +25,7 @@ type Circumstances struct {
 // AddStory adds one voter. What depends on the office's other voters goes into
 // its Queue, for [Tally.AddQueue].
 func (t *Tally) AddStory(story *Story, c Circumstances, q *Queue) {
+	q.Office = story.office
 	t.Counts[Visitors]++
 	t.Counts[Bytes] += story.bytes
 	t.Counts[Enquiries] += story.enquiries
@@ -89,12 +90,12 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	case cause == history.RefusalName(protocol.Stranded):
 		t.Counts[Stranded]++
 		if !story.vanished && !c.TooFew {
-			t.Of(c.measure(story, story.ended)).Add(Unserved)
+			t.addService(c.measure(story, story.ended), story.office, story.arrival, Unserved)
 		}
 	default:
 		t.Unserved[cause]++
 		if !story.vanished {
-			t.Of(c.measure(story, story.ended)).Add(Unserved)
+			t.addService(c.measure(story, story.ended), story.office, story.arrival, Unserved)
 		}
 	}
 }

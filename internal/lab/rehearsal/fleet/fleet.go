@@ -183,9 +183,17 @@ func (f *Fleet) AwaitReady(ctx context.Context) error {
 func (f *Fleet) Usage() map[federation.ReplicaID]proc.Usage {
 	usage := map[federation.ReplicaID]proc.Usage{}
 	for id, r := range f.replicas {
-		usage[id] = r.usage()
+		usage[id] = r.usage((*proc.Child).Usage)
 	}
 	return usage
+}
+
+// Times returns the CPU time of all replicas together.
+func (f *Fleet) Times() (all proc.Usage) {
+	for _, r := range f.replicas {
+		all = all.Then(r.usage((*proc.Child).Times))
+	}
+	return all
 }
 
 // Restart ends every fault, kills each replica and starts it again from its disk.

@@ -182,6 +182,9 @@ func NewClock(opens time.Time) Clock {
 // Now returns the seconds since the opening, rounded up to a microsecond.
 func (c Clock) Now() float64 { return math.Ceil(time.Since(c.opens).Seconds()*1e6) / 1e6 }
 
+// Reads returns what the clock reads at some moment.
+func (c Clock) Reads(moment time.Time) float64 { return moment.Sub(c.opens).Seconds() }
+
 // Step returns by how much the machine's time of day has been set forward since NewClock.
 func (c Clock) Step() time.Duration {
 	now := time.Now()

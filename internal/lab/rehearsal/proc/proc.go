@@ -21,7 +21,13 @@ import (
 // Usage is what a process has taken so far.
 type Usage struct {
 	CPU     time.Duration
-	PeakRSS int64 // bytes
+	User    time.Duration // the part of CPU outside the kernel, by the kernel's samples
+	PeakRSS int64         // bytes
+}
+
+// Then adds the usage of a process that took this one's place.
+func (u Usage) Then(next Usage) Usage {
+	return Usage{u.CPU + next.CPU, u.User + next.User, max(u.PeakRSS, next.PeakRSS)}
 }
 
 // A Command describes a child.
@@ -104,8 +110,13 @@ func (c *Child) Stop(grace time.Duration) {
 }
 
 // Usage reads the child's accounts. One that has ended has no peak any more.
-func (c *Child) Usage() Usage {
-	if usage, alive := readUsage(c.process.Pid); alive {
+func (c *Child) Usage() Usage { return c.usage(true) }
+
+// Times is Usage without the peak, which costs far more to read.
+func (c *Child) Times() Usage { return c.usage(false) }
+
+func (c *Child) usage(withPeak bool) Usage {
+	if usage, alive := readUsage(c.process.Pid, withPeak); alive {
 		select {
 		case <-c.exited: // the id may be another process's by now
 		default:
@@ -114,7 +125,7 @@ func (c *Child) Usage() Usage {
 	}
 	select {
 	case <-c.exited:
-		return Usage{CPU: c.state.UserTime() + c.state.SystemTime()}
+		return Usage{CPU: c.state.UserTime() + c.state.SystemTime(), User: c.state.UserTime()}
 	default:
 		return Usage{}
 	}

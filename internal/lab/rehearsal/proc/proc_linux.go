@@ -57,17 +57,21 @@ func onCores(cores []int, fn func() error) error {
 	return errors.Join(fn(), unix.SchedSetaffinity(0, &before))
 }
 
-func readUsage(pid int) (usage Usage, alive bool) {
+func readUsage(pid int, withPeak bool) (usage Usage, alive bool) {
 	// This is the clock of clock_getcpuclockid(3). /proc counts only in ticks.
-	var cpu unix.Timespec
-	if unix.ClockGettime(int32(^pid<<3|2), &cpu) != nil {
+	var cpu, user unix.Timespec
+	if unix.ClockGettime(int32(^pid<<3|2), &cpu) != nil || unix.ClockGettime(int32(^pid<<3|1), &user) != nil {
 		return Usage{}, false
+	}
+	if usage = (Usage{CPU: time.Duration(cpu.Nano()), User: time.Duration(user.Nano())}); !withPeak {
+		return usage, true
 	}
 	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // without it there is no peak
 	_, peak, _ := strings.Cut(string(status), "VmHWM:")
 	peak, _, _ = strings.Cut(peak, "kB")
 	kilobytes, _ := strconv.ParseInt(strings.TrimSpace(peak), 10, 64)
-	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: kilobytes << 10}, true
+	usage.PeakRSS = kilobytes << 10
+	return usage, true
 }
 
 // PreferHugePages asks the kernel to back some memory with huge pages, if it has any.

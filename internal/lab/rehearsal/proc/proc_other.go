@@ -20,7 +20,7 @@ func Cores() ([]int, error) { return nil, errNeedsLinux }
 
 func onCores(_ []int, fn func() error) error { return fn() }
 
-func readUsage(int) (usage Usage, alive bool) { return Usage{}, false }
+func readUsage(int, bool) (usage Usage, alive bool) { return Usage{}, false }
 
 // PreferHugePages does nothing here.
 func PreferHugePages([]byte) {}

@@ -9,7 +9,7 @@ import (
 )
 
 // Ticks are the time that some of a machine's cores have spent.
-type Ticks struct{ all, idle, stolen int64 }
+type Ticks struct{ all, idle, disk, stolen int64 }
 
 // MachineTicks reads from Linux those of the cores that this process may use. Elsewhere they stay zero.
 func MachineTicks() Ticks {
@@ -31,9 +31,16 @@ func ticksOf(stat string, cores []int) (t Ticks) {
 		}
 		t.all += user + nice + system + idle + waiting + hard + soft + stolen
 		t.idle += idle + waiting
+		t.disk += waiting
 		t.stolen += stolen
 	}
 	return t
+}
+
+// Unused returns the seconds in which the cores were idle, were idle while a thread waited for a disk, and were taken by the machine's host.
+func (t Ticks) Unused() (idle, disk, stolen float64) {
+	const perSecond = 100 // USER_HZ
+	return float64(t.idle-t.disk) / perSecond, float64(t.disk) / perSecond, float64(t.stolen) / perSecond
 }
 
 // BusySince returns the share of the time since earlier in which a core was not idle.

@@ -10,7 +10,7 @@ import (
 )
 
 // span is the seconds over which the worst stretch is taken.
-const span = 10
+const span = figures.Span
 
 // A Share is how many of those who came in time and stayed have all their receipts in a total.
 type Share struct {

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/internal/lab/rehearsal/timeline"
 )
 
 // Merge makes the report from the partial reports of a rehearsal's machines.
@@ -44,6 +45,11 @@ func Merge(partials []*Partial) (*Report, error) {
 	r.compareReplays(s, all.Totals)
 	r.addCosts(s, all)
 	r.addLoads(partials)
+	parts := make([]timeline.Part, all.Machines)
+	for _, p := range partials {
+		parts[p.Machine] = p.Timeline
+	}
+	r.Timeline = timeline.Make(s, parts, all.Tally, all.Faults)
 	r.Ended = len(r.Problems) == 0
 	return r, nil
 }
@@ -69,6 +75,8 @@ func combine(partials []*Partial) (*Partial, error) {
 		switch {
 		case p.Manifest != first.Manifest:
 			return nil, errors.New("the partial reports are from different rehearsals")
+		case p.Machine < 0 || p.Machine >= first.Machines:
+			return nil, fmt.Errorf("the rehearsal has no machine %d", p.Machine)
 		case reported[p.Machine]:
 			return nil, fmt.Errorf("there are two partial reports from machine %d", p.Machine)
 		}

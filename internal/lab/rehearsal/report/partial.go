@@ -15,11 +15,12 @@ import (
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/narrow"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/internal/lab/rehearsal/timeline"
 )
 
 const (
 	// partialFormat names the format and its version, in the gzip header.
-	partialFormat   = "referendum partial report 5"
+	partialFormat   = "referendum partial report 6"
 	maxPartialBytes = 1 << 30
 	// maxLines is the most violations, and the most problems, that one machine lists.
 	maxLines = 1000
@@ -51,6 +52,7 @@ type Partial struct {
 
 	Replicas     []ReplicaCost
 	Load         Load
+	Timeline     timeline.Part
 	Packets      []narrow.Traffic
 	GeneratorCPU time.Duration
 	Proofs       ProofWork

@@ -37,7 +37,7 @@ func pathsOf(t *figures.Tally, service figures.Measure) []Path {
 func (p Path) String() string {
 	var medians []string
 	for _, leg := range figures.Legs {
-		medians = append(medians, seconds(p.Legs[string(leg)].P50))
+		medians = append(medians, figures.Seconds(p.Legs[string(leg)].P50))
 	}
 	return fmt.Sprintf("%v; legs %s; %d in the slowest %d%%", p.Times, strings.Join(medians, " + "), p.Slowest, slowestPercent)
 }

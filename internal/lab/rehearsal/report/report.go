@@ -3,6 +3,7 @@ package report
 import (
 	"referendum/internal/lab/rehearsal/figures"
 	"referendum/internal/lab/rehearsal/narrow"
+	"referendum/internal/lab/rehearsal/timeline"
 )
 
 // Version is the version of the report's format.
@@ -46,6 +47,7 @@ type Report struct {
 	Server      Server             `json:"server"`
 	Generator   Generator          `json:"generator"`
 	Loads       []Load             `json:"load"`
+	Timeline    timeline.Timeline  `json:"timeline"`
 	FaultsDealt []Fault            `json:"faults"`
 
 	FailedOffices []string                                `json:"failed_offices"`

@@ -33,7 +33,7 @@ func (r *Report) Print(to io.Writer) error {
 		row("enquiries", "%d made, %d failed", r.Enquiries.Made, r.Enquiries.Failed)
 	}
 	row("ballots", "%d saved, %.0f a second at the peak; %.1f%% shuffled jointly, %d lodged", r.Ballots.Saved, r.Ballots.PerSecond, 100*r.Ballots.JointShare, r.Ballots.Lodged)
-	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted; %d hold a receipt that is in no total", r.Service, seconds(r.Wait.P99), 100*v.Share, c.InNoTotal)
+	row("service_s", "%v; wait_s p99 %s, and %.2f%% voted; %d hold a receipt that is in no total", r.Service, figures.Seconds(r.Wait.P99), 100*v.Share, c.InNoTotal)
 	for _, step := range figures.Steps {
 		row("  "+string(step), "%v", r.Steps[string(step)])
 	}
@@ -52,7 +52,7 @@ func (r *Report) Print(to io.Writer) error {
 	a := r.Anonymity
 	row("anonymity", "min %.0f, p1 %.0f, p50 %.0f; %.2f%% alone", a.Min, a.P1, a.P50, 100*a.Alone)
 	row("runs", "%d issued, %d void, %d honest voters blamed", r.Runs.Issued, r.Runs.Void, r.Runs.BlamedHonest)
-	row("total_s", "%s", seconds(r.Total))
+	row("total_s", "%s", figures.Seconds(r.Total))
 	row("proofs", "%d verified, %.0f a second, p99 %.1f ms a request", r.Proofs.Verified, r.Proofs.PerSecond, r.Proofs.P99MS)
 	row("audit", "%.0f ballots a CPU-second, %.1f s, %.1f MB", r.Audit.BallotsPerCPUSecond, r.Audit.Seconds, megabytes(r.Audit.Bytes))
 	s := r.Server
@@ -76,6 +76,9 @@ func (r *Report) Print(to io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	if err := r.Timeline.Print(to); err != nil {
+		return err
+	}
 	printList(to, "note", r.Notes)
 	printList(to, "PROBLEM", r.Problems)
 	printList(to, "VIOLATION", r.Violations)
@@ -95,14 +98,7 @@ func (t Times) String() string {
 	if t.Count == 0 {
 		return "nobody"
 	}
-	return fmt.Sprintf("p50 %s, p99 %s, max %s, of %d", seconds(t.P50), seconds(t.P99), seconds(t.Max), t.Count)
-}
-
-func seconds(s float64) string {
-	if s >= figures.Unserved {
-		return "never"
-	}
-	return fmt.Sprintf("%.2f", s)
+	return fmt.Sprintf("p50 %s, p99 %s, max %s, of %d", figures.Seconds(t.P50), figures.Seconds(t.P99), figures.Seconds(t.Max), t.Count)
 }
 
 func pairs(counts map[string]int64) string {

@@ -153,7 +153,7 @@ func (s *Scenario) Targets(fault int) []int {
 		switch {
 		case selector.ids != nil && !slices.Contains(selector.ids, office.ID):
 		case group.Under != "" && !s.Under(s.index[group.Under], i):
-		case group.Level != "" && s.level(i) != group.Level:
+		case group.Level != "" && s.Level(i) != group.Level:
 		default:
 			targets = append(targets, i)
 		}

@@ -128,9 +128,9 @@ func (o *Office) readElectorate(cell string) (err error) {
 
 var levels = []string{"municipal", "provincial", "regional", "federal"}
 
-// level names an office's level. The parent of a municipal office is
+// Level names an office's level. The parent of a municipal office is
 // provincial, and any other between it and the top is regional.
-func (s *Scenario) level(office int) string {
+func (s *Scenario) Level(office int) string {
 	switch {
 	case s.Offices[office].Municipal:
 		return "municipal"
