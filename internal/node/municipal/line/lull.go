@@ -50,9 +50,9 @@ func (l *Line) noteRedial(v *voter) {
 // since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
 func (l *Line) noteNewcomer(v *voter) {
 	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
-	// One who began while others still got through has had trouble of its own.
-	beganInLull := now-waited >= b.lull.From-shutOut && now-waited <= b.lull.To-timing.Stagger
-	if v.weighed || waited < shutOut || !beganInLull {
+	// A dead door explains a short wait, and one who began while others still got through may have had trouble of its own.
+	isFaint := waited < shutOut || now-waited < b.lull.From-shutOut
+	if v.weighed || now-waited > b.lull.To-timing.Stagger || isFaint && !l.believesFaintSigns() {
 		return
 	}
 	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {

@@ -26,6 +26,7 @@ func (l *Line) inherit() {
 	if !p.LastVoter.IsZero() {
 		e.spoke = past(p.LastVoter)
 	}
+	l.inheritHush(p.Evening)
 	open := l.office.Lanes() &^ l.Box.Closed()
 	l.troubles.served = max(e.spoke, past(l.watchedFrom(open)))
 	if l.Outside != nil {
