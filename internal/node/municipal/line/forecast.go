@@ -48,8 +48,30 @@ func (f *forecast) rate(now time.Time) (rate float64) {
 // chance, so only a part of their rate is believed. That still notices a crowd after a lull.
 const burst, burstBelieved = 8, 0.25
 
-// A wait of under shortWait costs little if it is in vain, so it may be less likely to end in a batch.
-const shortWait = 4 * time.Second
+// lately is the span whose arrivals bound a forecast. The remembered arrivals of a rush that has just
+// ended still give a high rate for many seconds, and its last voters would wait for so long in vain.
+const lately = 2 * time.Second
+
+// A crowd is so many arrivals in a row. Where voters come in crowds, a short pause does not show that a rush has ended.
+const crowd = 2 * burst
+
+// ceiling returns the highest rate that is believed. With 3 arrivals in the last 2 s it is 2 a second, since a fourth
+// may be just about to come. It is never below the believed part of the rate of the densest crowd that is remembered.
+func (f *forecast) ceiling(now time.Time) float64 {
+	older, _ := slices.BinarySearchFunc(f.times, now.Add(-lately), time.Time.Compare)
+	if older == 0 { // it does not remember so far back
+		return math.Inf(1)
+	}
+	rate := float64(len(f.times)-older+1) / lately.Seconds()
+	for last := crowd - 1; last < len(f.times); last++ {
+		rate = max(rate, burstBelieved*(crowd-1)/max(f.times[last].Sub(f.times[last-crowd+1]), time.Millisecond).Seconds())
+	}
+	return rate
+}
+
+// margin returns by how many standard deviations a forecast must exceed the need, for a wait to begin. The longer a
+// wait, the more it costs if it is in vain. So the margin is a half for 4 s or less, and grows to two for 10 s or more.
+func margin(wait time.Duration) float64 { return min(max(wait.Seconds()-2, 2), 8) / 4 }
 
 // expect returns how many arrivals the coming span will likely bring at least, and may at most, if a share of them count.
 func (f *forecast) expect(now time.Time, span time.Duration, share float64) (least, most int) {
@@ -57,13 +79,12 @@ func (f *forecast) expect(now time.Time, span time.Duration, share float64) (lea
 		return 0, 0
 	}
 	latest := forecast{times: f.times[len(f.times)-burst:]}
-	mean := max(f.rate(now), burstBelieved*latest.rate(now)) * span.Seconds() * share
-	deviation := f.deviation(mean)
-	margin := deviation
-	if span < shortWait || len(f.times) < remembered { // the day's first arrivals are usually followed by more
-		margin /= 2
+	mean := max(min(f.rate(now), f.ceiling(now)), burstBelieved*latest.rate(now)) * span.Seconds() * share
+	deviation, deviations := f.deviation(mean), margin(span)
+	if len(f.times) < remembered { // the day's first arrivals are usually followed by more
+		deviations = max(deviations/2, margin(0))
 	}
-	return int(max(mean-margin, 0)), int(mean + caution*deviation)
+	return int(max(mean-deviations*deviation, 0)), int(mean + caution*deviation)
 }
 
 // deviation returns that of a number of arrivals. The variance is Poisson's, plus that of a rate estimated from so few.
