@@ -23,6 +23,8 @@ const (
 	blindDials = 2
 	// blockedDials is how many may then fail although it has answered.
 	blockedDials = 2
+	// stalledDials is how many may run out in a row, at any replicas, before a request shows whether the office is there.
+	stalledDials = 7
 )
 
 // A Browser is a [Transport] over a browser's WebSockets. Browsers hold those back in
@@ -40,6 +42,16 @@ type Browser struct {
 	fetched  map[federation.ReplicaID]bool // the browser may have kept that connection
 	dials    []*browserDial                // under way, the oldest first
 	opened   time.Time                     // when the last one succeeded
+	stalled  int                           // dials that have run out since then
+	held     bool                          // and a request was answered all the same
+}
+
+// HoldsSockets reports whether the office answers requests, while WebSockets get no answer at all. Some proxies
+// do that. Dial cannot say so, since its caller has given up on such a dial, and no longer listens.
+func (b *Browser) HoldsSockets() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held
 }
 
 // SinceOpened returns how long ago a dial last succeeded.
@@ -70,11 +82,22 @@ func (b *Browser) Dial(ctx context.Context, to federation.ReplicaID, first []byt
 		go b.overtake(ctx, to, ahead)
 	}
 	conn, err := b.Sockets.Dial(ctx, to, first)
-	b.end(dial, to, err)
+	if b.end(dial, to, err) {
+		go b.lookBehindStalls(context.WithoutCancel(ctx), to)
+	}
 	if errors.Is(err, ErrNoReason) && failures+1 >= blindDials+blockedDials {
 		err = fmt.Errorf("%w: %w", ErrBlocked, err)
 	}
 	return conn, err
+}
+
+func (b *Browser) lookBehindStalls(ctx context.Context, to federation.ReplicaID) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LeastDial)
+	defer cancel()
+	answers := b.answers(ctx, to)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held = answers && b.stalled > 0
 }
 
 func (b *Browser) answers(ctx context.Context, replica federation.ReplicaID) bool {
@@ -96,13 +119,15 @@ func (b *Browser) begin(dial *browserDial) (ahead []*browserDial) {
 	return ahead
 }
 
-func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
+// end reports whether a request is due. An overloaded office drops dials too, so it gets at most one
+// request for every seven of them. Seven also moves the request on to another replica each time.
+func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) (look bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
 	switch {
 	case err == nil:
-		b.opened = time.Now()
+		b.opened, b.stalled, b.held = time.Now(), 0, false
 		clear(b.failures) // those at other replicas may have been this line's own
 	case errors.Is(err, ErrNoReason):
 		if b.failures == nil {
@@ -112,7 +137,11 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) {
 	case b.failures[to] >= blindDials:
 		// The replica has answered, and that took so long that the dial ran out. The next gets all its time.
 		b.failures[to] = blindDials - 1
+	case time.Since(dial.began) > timing.SlowLine:
+		b.stalled++
+		return b.stalled%stalledDials == 0
 	}
+	return false
 }
 
 // overtake ends the dials ahead of one, in turn, if its own replica answers a request. A slow line

@@ -86,3 +86,35 @@ func TestAskingFirstDoesNotUseUpEveryDialOfASlowLine(t *testing.T) {
 		}
 	})
 }
+
+// A holdingProxy never answers a WebSocket. It passes requests, if the office is there.
+type holdingProxy struct{ officeIsThere bool }
+
+func (p holdingProxy) Fetch(ctx context.Context, _ federation.ReplicaID, _ string) (int, []byte, error) {
+	if !p.officeIsThere {
+		<-ctx.Done()
+	}
+	return 200, nil, ctx.Err()
+}
+
+func (holdingProxy) Dial(ctx context.Context, _ federation.ReplicaID, _ []byte) (voter.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestWebSocketsThatAreHeldAreToldFromASilentOffice(t *testing.T) {
+	for _, proxy := range []holdingProxy{{true}, {false}} {
+		synctest.Test(t, func(t *testing.T) {
+			config := configOf(0)
+			config.Choices[rail] = yes
+			b := &voter.Browser{Manifest: config.Manifest, Sockets: proxy, Web: proxy}
+			ctx, leave := context.WithTimeout(t.Context(), time.Minute)
+			defer leave()
+			told := false
+			_, _ = voter.Vote(ctx, config, b, new(voter.Memory), func(voter.Progress) { told = told || b.HoldsSockets() })
+			if time.Sleep(timing.LeastDial); told != proxy.officeIsThere {
+				t.Errorf("behind %+v the voter is told that WebSockets are held: %t", proxy, told)
+			}
+		})
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 func (s *polling) tellNews(t *testing.T) {
 	s.step(t, "the page keeps still", s.keepStill)
+	s.step(t, "a phone at 200%", s.zoomIn)
 	s.step(t, "a review is cleared by another tab", s.loseReview)
 	s.step(t, "withdrawn, on a full disk", func(t *testing.T) { s.learnOfWithdrawal(t, "window.full = true") })
 	s.step(t, "withdrawn, while the wallet is taken", func(t *testing.T) {

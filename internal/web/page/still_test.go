@@ -3,6 +3,8 @@ package page
 import (
 	"fmt"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 )
 
 // withheldClient is a script that keeps the client from the page until window.deliver is called.
@@ -50,9 +52,36 @@ func (s *polling) keepStill(t *testing.T) {
 			p.until(fmt.Sprintf(`(window.report?.(%q, %t), document.querySelector("[data-stage=%[1]s]"))`, stage, binding))
 		}
 	}
+	report("queued", false)()
+	p.says("That is enough for a batch")
 	p.keepsStill("stop", "the status gets longer", report("blocked", false))
 	p.keepsStill("leave", "Stop goes", report("lodging", true))
 	p.click("#leave")
 	p.says("Votes from this device that have no receipt: 1")
 	p.keepsStill("from-file", "a hidden vote ends", func() { p.until(`(finish(), !pending.textContent)`) })
+}
+
+// A phone of 390 pixels at 200% has half as many in each direction.
+func (s *polling) zoomIn(t *testing.T) {
+	p := s.newBrowser(t).open(t, s.url)
+	p.do(chromedp.EmulateViewport(195, 330))
+	for language := range 4 {
+		p.click(fmt.Sprintf("#languages button:nth-child(%d)", language+1))
+		p.signIn("X")
+		p.until("problem.textContent")
+		if !evaluate[bool](p, "code.getBoundingClientRect().top >= 0 && problem.getBoundingClientRect().bottom <= innerHeight + 1") {
+			t.Errorf("the code and its problem are not both in view: %s and %s", p.placeOf("code"), p.placeOf("problem"))
+		}
+		p.photograph(fmt.Sprint("zoomed-", language))
+		if broken := evaluate[[]string](p, `{
+			const heading = document.querySelector("h1").firstChild, range = new Range();
+			[...heading.data.matchAll(/\p{L}+/gu)].filter((word) => {
+				range.setStart(heading, word.index);
+				range.setEnd(heading, word.index + word[0].length);
+				return range.getClientRects().length > 1;
+			}).map(String)
+		}`); len(broken) > 0 {
+			t.Errorf("the heading breaks inside %q", broken)
+		}
+	}
 }

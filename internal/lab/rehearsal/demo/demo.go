@@ -42,7 +42,8 @@ const (
 
 const (
 	lastCall = 8 // seconds before the close
-	// neighboursPerSecond fills a batch in each of the three towns every 3 s or so.
+	// neighboursPerSecond fills a batch in each of the three towns every 4 s or so. The scenario's
+	// patience must be longer than that, or nobody could expect company, and all would lodge.
 	neighboursPerSecond = 27
 	credentialsPerTown  = 2
 )
@@ -51,7 +52,7 @@ const (
 const (
 	scenarioText = `{
 		"seed": 1, "offices": "offices.csv",
-		"mixing": {"batch": 40, "floor": 20, "patience_s": 2, "last_call_s": %[1]d},
+		"mixing": {"batch": 40, "floor": 20, "patience_s": 6, "last_call_s": %[1]d},
 		"referenda": [
 			{"id": "rail", "district": "LV", "options": {"yes": 0.52, "no": 0.45, "blank": 0.03}, "closes_s": %[2]g},
 			{"id": "park", "district": "NORTH", "options": {"yes": 0.44, "no": 0.53, "blank": 0.03}, "closes_s": %[2]g}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ func TestANewcomerCanVoteWithEachCredential(t *testing.T) {
 		}
 	}
 	errs := make(chan error)
+	var shuffled atomic.Bool
 	for _, credential := range d.Credentials {
 		config, err := voter.NewConfig(d.Manifest, credential)
 		if err != nil || config.Choose("rail", "yes") != nil {
@@ -51,6 +53,8 @@ func TestANewcomerCanVoteWithEachCredential(t *testing.T) {
 			results, err := voter.Vote(t.Context(), config, native.Transport{Manifest: d.Manifest}, new(voter.Memory), nil)
 			if err == nil && results[0].State != voter.Saved {
 				err = fmt.Errorf("%s: %+v", credential.Code(), results)
+			} else if err == nil && results[0].Receipt.Lodged == nil {
+				shuffled.Store(true)
 			}
 			errs <- err
 		}()
@@ -59,5 +63,8 @@ func TestANewcomerCanVoteWithEachCredential(t *testing.T) {
 		if err := <-errs; err != nil {
 			t.Error(err)
 		}
+	}
+	if !shuffled.Load() {
+		t.Error("all have lodged, so the demo shows no shuffle")
 	}
 }

@@ -103,7 +103,7 @@ func (c *client) vote(args []js.Value) (any, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	results, err = v.foyer.Vote(ctx, v.config, v.wallet, v.reportTo(report))
+	results, err = v.foyer.Vote(ctx, v.config, v.wallet, v.reportTo(report, c.transport))
 	unkept := errors.Is(err, voter.ErrNotKept)
 	if err != nil && !errors.Is(err, voter.ErrNoChoice) && (results == nil || slices.ContainsFunc(results, voter.Result.Unfinished)) {
 		return nil, err
@@ -227,7 +227,7 @@ func (v *visit) lastCall() (first int64) {
 	return first
 }
 
-func (v *visit) reportTo(report js.Value) func(voter.Progress) {
+func (v *visit) reportTo(report js.Value, browser *voter.Browser) func(voter.Progress) {
 	saved, sent, cancelled := 0, v.sent, false
 	return func(p voter.Progress) {
 		if p.Stage == voter.Receipted || p.Stage == voter.Lodged {
@@ -238,7 +238,7 @@ func (v *visit) reportTo(report js.Value) func(voter.Progress) {
 		refusal, _ := errors.AsType[protocol.Refusal](p.Err)
 		cancelled = refusal.Undoable || cancelled && (!shown || p.Stage == voter.Joined) // the voter goes on asking
 		switch {
-		case errors.Is(p.Err, voter.ErrBlocked):
+		case errors.Is(p.Err, voter.ErrBlocked), browser.HoldsSockets():
 			stage = "blocked"
 		case refusal.Code == protocol.NotOpen:
 			stage = "early"

@@ -65,6 +65,7 @@ export function show(name, draw) {
   const [title, ...children] = draw();
   const heading = element("h1", { tabindex: "-1" }, title);
   part("problem").replaceChildren();
+  if (part("screen").contains(part("problem"))) part("loading").after(part("problem"));
   const earlier = /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".room"));
   part("screen").replaceChildren(heading, ...present(children));
   for (const node of earlier) {
@@ -112,6 +113,9 @@ export async function attempt(action) {
     await action();
   } catch (error) {
     part("problem").textContent = explain(error);
+    // If the display is too short for both the code and its problem, the problem goes right below the code.
+    const field = document.getElementById("code");
+    if (field && part("problem").getBoundingClientRect().bottom - field.getBoundingClientRect().top > innerHeight) field.after(part("problem"));
     part("problem").scrollIntoView({ block: "nearest" });
   }
 }

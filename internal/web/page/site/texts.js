@@ -102,5 +102,6 @@ export function progressOf({ error, progress }) {
   if (error) return explain(error);
   const { stage, count, needed, saved } = progress;
   if (saved > 0 && stage === "queued") return text("wait.rest", { saved });
+  if (stage === "queued" && count >= needed) return text("wait.enough", { count });
   return text(`wait.${stage}`, { count, needed });
 }
