@@ -165,7 +165,7 @@ func (s *server) serveLink(conn *tls.Conn, c *admission.Client) {
 	defer c.Close()
 	if c.SetDeadline(time.Time{}) == nil && c.Hold(&s.admission.Limits.Links) {
 		if transport.MarkOwn(c); s.admission.Gate != nil {
-			s.admission.Gate.Linked(c)
+			s.admission.Gate.Linked(c, s.identity.IsOfSameOffice(conn.ConnectionState()))
 		}
 		s.turns.peers.Serve(conn)
 	}

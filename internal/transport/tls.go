@@ -202,6 +202,12 @@ func (id *Identity) peerOf(state tls.ConnectionState) (federation.ReplicaID, boo
 	return peer, ok && id.related(peer)
 }
 
+// IsOfSameOffice reports whether the other end of a link is a server of this one's office.
+func (id *Identity) IsOfSameOffice(state tls.ConnectionState) bool {
+	peer, known := id.peerOf(state)
+	return known && peer.Office == id.self.Office
+}
+
 // related reports whether peer is of the same office, the parent or a child, or
 // whether either of the two is a relay or a witness of the other's office, or both
 // are relays of one office, or they have a town in common, or one keeps a child of the other.

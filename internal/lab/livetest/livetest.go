@@ -54,28 +54,37 @@ type Federation struct {
 type child struct {
 	*exec.Cmd
 	clock   io.Writer
+	address *net.TCPAddr // on which it listens
 	options options
 }
 
 // Start starts a federation whose referenda are open, and stops it after the test. Nobody can lodge in it.
 func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: 5 * time.Second}, referenda)
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: 5 * time.Second}, nil, referenda)
 }
 
 // StartLodging is Start with empty pools. A voter without company lodges at once, until [Federation.Bustle] is called.
 func StartLodging(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2}, referenda)
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2}, nil, referenda)
 }
 
 // StartVillage is Start for a small Home with empty pools, the default patience and three holders.
 func StartVillage(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 	mixing := federation.Mixing{Patience: federation.DefaultMixing().Patience}
-	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, referenda)
+	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, nil, referenda)
 }
 
 // StartAmong is StartVillage for any offices, of which the first is Home. Only those near enough to matter to it run.
 func StartAmong(t testing.TB, spec federationtest.Spec, referenda ...federation.DraftReferendum) *Federation {
-	return startWith(t, spec, federation.Mixing{Patience: federation.DefaultMixing().Patience}, referenda)
+	return startWith(t, spec, federation.Mixing{Patience: federation.DefaultMixing().Patience}, nil, referenda)
+}
+
+// A Proxy takes over a replica's address in the manifest, and passes its connections on to another.
+type Proxy func(front *net.TCPListener, replica net.Addr)
+
+// StartBehind is Start with a proxy before each replica of Home.
+func StartBehind(t testing.TB, proxy Proxy, referenda ...federation.DraftReferendum) *Federation {
+	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: time.Second}, proxy, referenda)
 }
 
 // withHelpers adds the parents, relays and keepers of some offices.
@@ -90,7 +99,7 @@ func withHelpers(m *federation.Manifest, offices ...int) []int {
 	return all
 }
 
-func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing, referenda []federation.DraftReferendum) *Federation {
+func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing, proxy Proxy, referenda []federation.DraftReferendum) *Federation {
 	dir, listeners := t.TempDir(), map[federation.ReplicaID]*net.TCPListener{}
 	mixing.Batch, mixing.Floor, mixing.LastCall = Batch, federation.MinFloor, time.Minute
 	spec.Mixing = mixing
@@ -115,6 +124,10 @@ func startWith(t testing.TB, spec federationtest.Spec, mixing federation.Mixing,
 		}
 		o.Dir = filepath.Join(dir, fmt.Sprint(id.Office, "-", id.Replica))
 		must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office]}))
+		if front := listener; proxy != nil && id.Office == Home {
+			listener = must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+			proxy(front, listener.Addr())
+		}
 		f.start(id, o, listener)
 	}
 	return f
@@ -131,7 +144,7 @@ func (f *Federation) start(id federation.ReplicaID, o options, listener *net.TCP
 	if err := process.Start(); err != nil {
 		f.t.Fatal(err)
 	}
-	f.running[id] = child{process, stdin, o}
+	f.running[id] = child{process, stdin, listener.Addr().(*net.TCPAddr), o}
 	f.t.Cleanup(func() {
 		stdin.Close()
 		spared := f.running[id].Cmd == process
@@ -145,6 +158,22 @@ func (f *Federation) start(id federation.ReplicaID, o options, listener *net.TCP
 func (f *Federation) Kill(id federation.ReplicaID) {
 	must.Do(f.running[id].Process.Kill())
 	delete(f.running, id)
+}
+
+// CutPower kills all replicas of an office, calls meanwhile, and starts them again from their disks.
+func (f *Federation) CutPower(office int, meanwhile func()) {
+	killed := map[federation.ReplicaID]child{}
+	for id, replica := range f.running {
+		if id.Office == office {
+			killed[id] = replica
+			f.Kill(id)
+			must.Get(replica.Process.Wait())
+		}
+	}
+	meanwhile()
+	for id, replica := range killed {
+		f.start(id, replica.options, must.Get(net.ListenTCP("tcp", replica.address)))
+	}
 }
 
 // writeCertificate borrows the certificate that package httptest has for 127.0.0.1.

@@ -19,5 +19,5 @@ func StartTest(t testing.TB, referenda ...federation.DraftReferendum) *Federatio
 		r.Opens, r.Closes = now.Add(2*voting), now.Add(3*voting)
 		spec.Referenda = append(spec.Referenda, r)
 	}
-	return startWith(t, spec, federation.Mixing{Patience: 2 * time.Second}, nil)
+	return startWith(t, spec, federation.Mixing{Patience: 2 * time.Second}, nil, nil)
 }

@@ -61,7 +61,7 @@ type Gate struct {
 	governor
 	share    float64 // of the dials, that pass
 	filtered bool    // the kernel drops the others; if not, Accept does
-	unable   bool    // the kernel has refused the filter
+	unable   bool    // the kernel has refused the filter, or a proxy in front rules it out
 	dropped  Drops
 	shutter  shutter
 

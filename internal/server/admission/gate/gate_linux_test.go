@@ -87,7 +87,7 @@ func TestAShutGateDropsOnlyTheDialsOfStrangers(t *testing.T) {
 func TestWithoutAFilterAndBehindAProxyDialsAreTurnedAwayAfterTheAccept(t *testing.T) {
 	g := newGate(t, "127.0.0.1:0")
 	must.Get(say(t.Context(), t, new(net.Dialer), g, "a replica, by way of a proxy"))
-	g.Linked(must.Get(g.Accept()))
+	g.Linked(must.Get(g.Accept()), false)
 	g.unable = true
 	g.set(0)
 	stranger := must.Get(say(t.Context(), t, new(net.Dialer), g, "stranger"))
@@ -95,6 +95,25 @@ func TestWithoutAFilterAndBehindAProxyDialsAreTurnedAwayAfterTheAccept(t *testin
 	hear(t, must.Get(g.Accept()), "referendum-peer/1")
 	if _, err := stranger.Read(make([]byte, 1)); err == nil || g.turnedAway != 1 {
 		t.Errorf("a stranger got %v, and %d were turned away", err, g.turnedAway)
+	}
+}
+
+func TestAProxyInFrontTakesTheFilterAway(t *testing.T) {
+	for _, sameOffice := range []bool{false, true} {
+		g := newGate(t, "127.0.0.1:0")
+		must.Get(say(t.Context(), t, new(net.Dialer), g, "a replica, by way of a proxy"))
+		link := must.Get(g.Accept())
+		if g.set(0); g.unable {
+			t.Skip("this kernel allows a filter only with CAP_NET_ADMIN")
+		}
+		g.Linked(link, sameOffice)
+		if g.set(1e-9); g.filtered == sameOffice {
+			t.Fatalf("the link is of the same office: %t, and the kernel filters: %t", sameOffice, g.filtered)
+		}
+		if sameOffice {
+			must.Get(say(t.Context(), t, new(net.Dialer), g, "referendum-peer/1"))
+			hear(t, must.Get(g.Accept()), "referendum-peer/1")
+		}
 	}
 }
 
@@ -111,7 +130,7 @@ func TestWithoutAFilterTheKernelStillDropsTheDialsOfStrangers(t *testing.T) {
 				}
 			}
 			must.Get(say(t.Context(), t, transport.OwnDialer(), g, "a replica"))
-			g.Linked(must.Get(g.Accept()))
+			g.Linked(must.Get(g.Accept()), false)
 			g.unable = true
 			set(0, true)
 			ctx, giveUp := context.WithTimeout(t.Context(), 5*blink)

@@ -18,12 +18,18 @@ type shutter struct {
 	proxied bool // a replica's dial has come without its mark, so the port cannot tell own dials
 }
 
-// Linked tells the gate of a connection on which another replica has proved its key.
-func (g *Gate) Linked(conn net.Conn) {
-	if lostItsMark(conn) {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.shutter.proxied = true
+// Linked tells the gate of a connection on which another replica has proved its key. If one of the same
+// office has lost its mark, a proxy stands in front, and the filter would drop that proxy's dials whoever
+// they are for. Another office may merely leave through a proxy, which is no reason to give the filter up.
+func (g *Gate) Linked(conn net.Conn, sameOffice bool) {
+	if !lostItsMark(conn) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.shutter.proxied = true; sameOffice && !g.unable {
+		_ = g.filter(1) // there may be none to remove
+		g.filtered, g.unable = false, true
 	}
 }
 
