@@ -25,7 +25,7 @@ type cancelCmd struct {
 	Cause       record.Cause `required:"" enum:"lost,paper,died,other,moved" placeholder:"CAUSE" help:"One of ${enum}. It is published."`
 	Replacement string       `placeholder:"ID" help:"For a lost letter: the id on the letter of the reserve that the resident gets."`
 	To          string       `placeholder:"ID" help:"For a move: the office that will admit the resident."`
-	Referendum  []string     `placeholder:"ID" help:"For paper, once a referendum has closed: each that is still open (default: all of the resident's)."`
+	Referendum  []string     `placeholder:"ID" help:"For paper, if a referendum has closed or the resident has voted in it: each of the others (default: all of the resident's)."`
 	Sent        string       `placeholder:"FILE" help:"This desk's record of what it has sent (default: the poll book's name with .sent)."`
 	signing
 }

@@ -219,3 +219,13 @@ func TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalOfPaperNamesTheQuestionsThatAreLeft(t *testing.T) {
+	c := newCounter(t)
+	c.Lodge(c.Manifest.Mixing.Floor)
+	v := &vote{shell: newShell(t), manifest: c.Manifest}
+	must.Do(v.neighbour(c.Credentials[livetest.Home][0].Code(), "yes", nil))
+	line := fmt.Sprintf("referendum cancel 0 --cause paper --office %s --poll-book %s/pollbook.csv --manifest %s --key %s --key %s", c.home, c.dir, c.ManifestFile, c.keys[0], c.keys[1])
+	v.expectFailure(line, "has voted in rail. For a paper ballot in the rest, add --referendum park\n")
+	v.expect(v.run(line+" --referendum park"), "Hand out the paper ballot for park")
+}

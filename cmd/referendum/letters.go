@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"time"
@@ -16,6 +18,14 @@ import (
 type lettersCmd struct {
 	Print    lettersPrintCmd    `cmd:"" help:"Check an office's codes against the manifest, and write its letters."`
 	Template lettersTemplateCmd `cmd:"" help:"Print the built-in template, to start your own from."`
+	Texts    lettersTextsCmd    `cmd:"" help:"Print the letter's English texts, to start a translation from."`
+}
+
+type lettersTextsCmd struct{}
+
+func (*lettersTextsCmd) Run() error {
+	_, err := stdout.Write(letters.English())
+	return err
 }
 
 type lettersTemplateCmd struct{}
@@ -33,6 +43,7 @@ type lettersPrintCmd struct {
 	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
 	Template string   `placeholder:"FILE" help:"Your own template."`
 	Language string   `placeholder:"TAG" help:"A language that the plan has the questions in. The letter itself is built in for de, en, fr and it."`
+	Texts    string   `type:"existingdir" placeholder:"DIR" help:"Translations of the letter, named like rm.json."`
 	Zone     string   `placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: the plan's, or if it names none this machine's)."`
 	Out      string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
 }
@@ -61,6 +72,16 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	mailing, err := letters.NewMailing(m, office, own.Label().Office, c.Page, c.Language, local)
 	if err != nil {
 		return err
+	}
+	var extra fs.FS
+	if c.Texts != "" {
+		extra = os.DirFS(c.Texts)
+	}
+	if found, err := mailing.Translate(c.Language, extra); err != nil {
+		return err
+	} else if !found && c.Template == "" {
+		return fmt.Errorf("only the questions would be in the language %q, and the rest of the letter in English. "+
+			"Translate what `referendum letters texts` prints, save it as DIR/%s.json, and give --texts DIR", c.Language, c.Language)
 	}
 	template := letters.Template
 	if c.Template != "" {

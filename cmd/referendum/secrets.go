@@ -25,12 +25,21 @@ type secretsCmd struct {
 type secretsRenewCmd struct {
 	Keys string `arg:"" type:"existingdir" help:"The directory of the office's keys for an earlier vote."`
 	Out  string `required:"" placeholder:"DIR" help:"A new directory for its entry and its replicas' secrets."`
+
+	Official []string `placeholder:"FILE" sep:"none" help:"If the officials have changed: the .pub file of each present one."`
 }
 
 func (c *secretsRenewCmd) Run() error {
-	files, err := setup.Renew(c.Keys, c.Out)
+	officials, err := readEach(c.Official, setup.ReadPublicKey)
 	if err != nil {
 		return err
+	}
+	files, err := setup.Renew(c.Keys, c.Out, officials...)
+	if err != nil {
+		return err
+	}
+	if entry, err := setup.ReadEntry(files.Entry); err == nil && len(officials) == 0 && len(entry.Officials) > 0 {
+		fmt.Fprintf(stdout, "The entry names the same %d officials as the last. If one has been replaced since, run this again with an --official for each present one.\n", len(entry.Officials))
 	}
 	fmt.Fprintf(stdout, "%s is public: send it to the organiser, in place of the last entry.\n", files.Entry)
 	fmt.Fprintf(stdout, "The rest of %s is secret, and serves one vote. Give that directory to init, with --keys.\n", c.Out)

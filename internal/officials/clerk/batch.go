@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/monitor"
@@ -106,11 +108,26 @@ func (c Canceller) Send(ctx context.Context, all []Cancellation) error {
 		if one := &all[i]; one.Err == nil {
 			senders.Go(func() error {
 				one.Earlier, one.Err = c.send(ctx, one.Order)
+				one.adviseOtherQuestions(c.Client.Manifest(), c.Office)
 				return nil
 			})
 		}
 	}
 	return senders.Wait() // each error is kept with its resident
+}
+
+// adviseOtherQuestions adds to a refusal that a resident who has answered some questions online can have paper for the rest.
+func (one *Cancellation) adviseOtherQuestions(m *federation.Manifest, office int) {
+	asked := one.Order.Dispatch.Open
+	rest := asked &^ lanesOf(m, office, one.Voted)
+	if !errors.Is(one.Err, api.ErrRefused) || one.Order.Cancel.Cause != record.Paper || rest == asked || rest == 0 {
+		return
+	}
+	var options string
+	for _, referendum := range m.Offices[office].ReferendaOf(rest) {
+		options += " --referendum " + m.Referenda[referendum].ID
+	}
+	one.Err = fmt.Errorf("%w. The resident has voted in %s. For a paper ballot in the rest, add%s", one.Err, strings.Join(one.Voted, ", "), options)
 }
 
 func (c Canceller) send(ctx context.Context, order *record.Order) (earlier bool, _ error) {

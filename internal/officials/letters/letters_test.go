@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	qr "github.com/piglig/go-qr"
@@ -103,6 +104,34 @@ func TestNoLetterIsPrintedFromCodesThatWereSpoilt(t *testing.T) {
 		must.Do(os.WriteFile(path, []byte(text), 0o600))
 		if _, err := read(Codes{dir, roll, address}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestALetterIsWhollyInItsLanguage(t *testing.T) {
+	dir, roll := draw(t)
+	m := federationtest.New(federationtest.Flat(2)).Manifest
+	m.Referenda[0].PaperCloses = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
+	mailing := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	own := func(text string) fstest.MapFS { return fstest.MapFS{"sl.json": {Data: []byte(text)}} }
+	slovene := own(`{"paper": "Na papirju do: {paperCloses}.", "date.weekdays": "nedelja, ponedeljek, torek, sreda, četrtek, petek, sobota"}`)
+	for language, want := range map[string]string{
+		"":      "On paper, you can vote until Sunday 6 April 2031, 12:00 UTC.",
+		"it-CH": "fino a domenica 6 aprile 2031, ore 12:00 UTC.",
+		"sl":    "Na papirju do: nedelja 6 April 2031",
+	} {
+		found, out := must.Get(mailing.Translate(language, slovene)), filepath.Join(t.TempDir(), "letters")
+		must.Get(mailing.Print(t.Context(), Template, Codes{dir, roll, address}, out))
+		if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); !found || !strings.Contains(text, want) {
+			t.Errorf("the letter in %q lacks %q", language, want)
+		}
+	}
+	if must.Get(mailing.Translate("sl", nil)) {
+		t.Error("an English letter passes for a Slovene one")
+	}
+	for text, want := range map[string]string{`{"date.months": "januar"}`: "12", `{"wait.title": "x"}`: "letters texts"} {
+		if _, err := mailing.Translate("sl", own(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %v", text, err)
 		}
 	}
 }

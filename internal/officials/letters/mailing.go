@@ -5,6 +5,7 @@ import (
 	"embed"
 	"fmt"
 	"html/template"
+	"io/fs"
 	"net/url"
 	"slices"
 	"strings"
@@ -42,7 +43,44 @@ type Mailing struct {
 func (m Mailing) Say(key string, pairs ...any) string { return m.words.Say(key, pairs...) }
 
 // Time spells a moment in the letters' language.
-func (m Mailing) Time(moment Moment) string { return m.words.Moment(moment.Time) }
+func (m Mailing) Time(t Moment) string {
+	clock := "15:04 MST"
+	if t.Second() != 0 {
+		clock = "15:04:05 MST"
+	}
+	return m.Say("date", "weekday", m.names("date.weekdays")[t.Weekday()], "day", t.Format("2"),
+		"month", m.names("date.months")[t.Month()-1], "year", t.Format("2006"), "time", t.Format(clock))
+}
+
+// names returns a text that is a list with commas.
+func (m Mailing) names(key string) []string {
+	names := strings.Split(m.Say(key), ",")
+	for i := range names {
+		names[i] = strings.TrimSpace(names[i])
+	}
+	return names
+}
+
+// English returns the texts that a translation of the letter starts from.
+func English() []byte { return texts.English(builtIn) }
+
+// Translate chooses the language of the letter's own words. The files in extra, which may be nil, add to the
+// built-in texts or overrule them. It reports false if there are none in that language, so that the words are English.
+func (m *Mailing) Translate(language string, extra fs.FS) (found bool, _ error) {
+	languages, err := texts.Read(builtIn, extra)
+	if err != nil {
+		return false, fmt.Errorf("%w. A translation of the letter starts from what `referendum letters texts` prints, and lies in a folder of its own", err)
+	}
+	if languages[language] == nil {
+		language = cmp.Or(primary(language), texts.Original)
+	}
+	m.words = texts.NewLanguage(languages, language)
+	m.Language = m.words.Speaks
+	if len(m.names("date.weekdays")) != 7 || len(m.names("date.months")) != 12 {
+		return false, fmt.Errorf(`%s.json: "date.weekdays" must have 7 names, from Sunday on, and "date.months" 12, with commas between them`, language)
+	}
+	return m.Language == language, nil
+}
 
 // Once fills in a part that the template defines, so that it need not be filled in for each letter.
 func (m Mailing) Once(name string) (template.HTML, error) {
@@ -62,6 +100,7 @@ type Question struct {
 	Paragraphs, Options []string
 	Opens, Closes       Moment
 	LastCall            Moment // the deadline for voters
+	PaperCloses         Moment // zero if the vote names no such time
 }
 
 // A Moment prints itself in English. A template in another language calls its Format.
@@ -77,14 +116,10 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		address.Scheme != "https" && (address.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, address.Hostname())) {
 		return Mailing{}, fmt.Errorf("the voting page %q must be an address such as https://vote.example.org/", page)
 	}
-	languages, err := texts.Read(builtIn, nil)
-	if err != nil {
+	o := &m.Offices[office]
+	mailing := Mailing{Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: address.String(), manifest: m, office: office}
+	if _, err := mailing.Translate(language, nil); err != nil {
 		return Mailing{}, err
-	}
-	o, words := &m.Offices[office], texts.NewLanguage(languages, primary(language))
-	mailing := Mailing{
-		Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: address.String(), Language: words.Speaks,
-		manifest: m, office: office, words: words,
 	}
 	if m.Version >= federation.LineageVersion {
 		// Every copy of the page can check. The voting page itself still catches a hacked device, but not a false server.
@@ -102,7 +137,7 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
-			Moment{local(m.Mixing.LastCallBefore(ref.Closes))},
+			Moment{local(m.Mixing.LastCallBefore(ref.Closes))}, Moment{local(ref.PaperCloses)},
 		})
 	}
 	if !translated {

@@ -16,9 +16,17 @@ import (
 
 // Renew makes an office's secrets for its next vote in a new directory. The rest of its entry stays. Its servers
 // get new signing keys too, since an amendment that has replaced a leaked one holds for only one vote.
-func Renew(oldDir, dir string) (OfficeFiles, error) {
+// Any officials that are given take the place of all earlier ones.
+func Renew(oldDir, dir string, officials ...sig.PublicKey) (OfficeFiles, error) {
 	old, secrets, err := ReadOffice(oldDir)
 	if err != nil {
+		return OfficeFiles{}, err
+	}
+	if len(officials) > 0 {
+		old.Officials = officials
+	}
+	// The record of replaced officials lies beside the manifest, which is usually in the working directory.
+	if err := checkNotReplaced(old.ID, old.Officials, ".", filepath.Dir(filepath.Clean(oldDir))); err != nil {
 		return OfficeFiles{}, err
 	}
 	// The record of what has served goes along, or the new directory would take an old roll.
@@ -36,6 +44,9 @@ func Renew(oldDir, dir string) (OfficeFiles, error) {
 		}
 	}
 	drawVoteSecrets(&draft, takesVotes(old), secrets[:len(old.Replicas)])
+	if err := checkEntry(draft); err != nil {
+		return OfficeFiles{}, err
+	}
 	return writeOffice(dir, draft, secrets, served)
 }
 

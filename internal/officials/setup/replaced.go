@@ -21,8 +21,8 @@ const (
 )
 
 // officialOf is what follows the hash of a manifest in a line of the record.
-func officialOf(office *federation.Office, key sig.PublicKey) string {
-	return fmt.Sprintf("%s %x", federation.FoldID(office.ID), key[:])
+func officialOf(id string, key sig.PublicKey) string {
+	return fmt.Sprintf("%s %x", federation.FoldID(id), key[:])
 }
 
 // readReplacedOfficials returns the lines of a record, with its header. It takes one that does not exist for an empty one.
@@ -48,7 +48,7 @@ func NoteReplaced(m *federation.Manifest, folder string, boards ...federation.Lo
 	}
 	for _, board := range boards {
 		for _, s := range board.Successions {
-			if line := fmt.Sprintf("%x %s", m.Hash, officialOf(&m.Offices[board.Office], s.Old)); !slices.Contains(lines, line) {
+			if line := fmt.Sprintf("%x %s", m.Hash, officialOf(m.Offices[board.Office].ID, s.Old)); !slices.Contains(lines, line) {
 				lines = append(lines, line)
 			}
 		}
@@ -77,8 +77,8 @@ func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 	var faults []string
 	for i := range m.Offices {
 		for seat, key := range m.Offices[i].Officials {
-			if replaced[officialOf(&m.Offices[i], key)] {
-				faults = append(faults, fmt.Sprintf("%s: key %d under \"officials\" in its entry was replaced in an earlier vote, so put the successor's there", m.Offices[i].ID, seat+1))
+			if replaced[officialOf(m.Offices[i].ID, key)] {
+				faults = append(faults, fmt.Sprintf("%s: key %d under \"officials\" in its entry was replaced in an earlier vote, so the office runs `secrets renew` with an --official for each present one", m.Offices[i].ID, seat+1))
 			}
 		}
 	}
@@ -87,12 +87,21 @@ func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 
 // CheckLockers refuses to have an office's backup locked for a key that the record in a folder has as replaced.
 func CheckLockers(m *federation.Manifest, office int, keys []sig.PublicKey, folder string) error {
-	lines, err := readReplacedOfficials(folder)
-	for i, key := range keys {
-		official := officialOf(&m.Offices[m.OrderSigners(office)], key)
-		if slices.ContainsFunc(lines, func(line string) bool { return strings.HasSuffix(line, " "+official) }) {
-			return fmt.Errorf("official %d of %d has been replaced: name each present one with --official", i+1, len(keys))
+	return checkNotReplaced(m.Offices[m.OrderSigners(office)].ID, keys, folder)
+}
+
+// checkNotReplaced refuses a key that the record in one of some folders has as that of an office's replaced official.
+func checkNotReplaced(id string, keys []sig.PublicKey, folders ...string) error {
+	for _, folder := range folders {
+		lines, err := readReplacedOfficials(folder)
+		if err != nil {
+			return err
+		}
+		for i, key := range keys {
+			if slices.ContainsFunc(lines, func(line string) bool { return strings.HasSuffix(line, " "+officialOf(id, key)) }) {
+				return fmt.Errorf("official %d of %d has been replaced: name each present one with --official", i+1, len(keys))
+			}
 		}
 	}
-	return err
+	return nil
 }

@@ -2,6 +2,8 @@ package setup
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,4 +33,21 @@ func TestAReplacedKeyServesNoLaterVote(t *testing.T) {
 	}
 	f.Draft.Offices[top].Officials = board.Keys
 	must.Do(begin())
+}
+
+func TestRenewingKeepsNoReplacedOfficial(t *testing.T) {
+	last := newCeremony(t).files["TOP"].Entry
+	keys, next, officials := filepath.Dir(last), filepath.Join(t.TempDir(), "next"), must.Get(ReadEntry(last)).Officials
+	m := federationtest.New(federationtest.Flat(40)).Manifest
+	board := &federation.Board{Office: m.Top, Successions: []federation.Succession{{Old: officials[1]}}}
+	must.Do(NoteReplaced(m, filepath.Dir(keys), federation.LoggedBoard{Board: board}))
+	_, err := Renew(keys, next)
+	wantError(t, err, "has been replaced")
+	if _, err := Renew(keys, next, officials[0]); err == nil {
+		t.Error("one official is enough")
+	}
+	officials[1] = new(federationtest.Successor(0)).Public()
+	if got := must.Get(ReadEntry(must.Get(Renew(keys, next, officials...)).Entry)).Officials; !slices.Equal(got, officials) {
+		t.Errorf("the entry has the officials %v", got)
+	}
 }
