@@ -67,7 +67,7 @@ func (l *Line) seeOut(v *voter) {
 	if v.heldIn != 0 {
 		l.dockets.held = append(slices.DeleteFunc(l.dockets.held, func(v *voter) bool { return v.state != answered }), v)
 	} else {
-		l.Host.After(timing.Unacked+timing.MostBeat, func() { l.dismiss(v) })
+		v.stopSeeingOut = l.Host.After(timing.Unacked+timing.MostBeat, func() { l.dismiss(v) })
 	}
 	v.answeredAt, v.company = l.Host.Now(), 0
 	l.become(v, answered)
