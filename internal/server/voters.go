@@ -28,7 +28,8 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 		return
 	}
 	t := s.turns
-	waited, seated := s.admission.AwaitSeat(socket, c, frame)
+	opening.Genuine = s.admission.NoteJoin(c, frame)
+	waited, seated := s.admission.AwaitSeat(socket, c)
 	if !seated { // a page cannot read the status of a refused upgrade, but it can read a frame
 		t.trouble.note(t.Now())
 		socket.Queue(s.overloaded)

@@ -20,13 +20,10 @@ const (
 
 // AwaitSeat counts a voter who joins as in hand, once the gate's window has room. Joins wait
 // in order, and ahead of the lobby. It reports false if there is no room within longestHold.
-func (a *Control) AwaitSeat(socket *transport.WebSocket, c *Client, frame []byte) (waited time.Duration, seated bool) {
+func (a *Control) AwaitSeat(socket *transport.WebSocket, c *Client) (waited time.Duration, seated bool) {
 	if a.Gate != nil {
 		a.Gate.Stir()
 	}
-	_, body := protocol.Split(frame)
-	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
-	a.noteJoin(c, &join)
 	voters := a.Limits.Voters
 	full := func() bool { return voters.Open.Load() >= int64(a.Window()) }
 	if len(a.firstForSeat) == 0 && !full() {

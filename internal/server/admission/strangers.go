@@ -87,21 +87,27 @@ func (c *Client) IsStranger() bool {
 	return !c.Own && c.limits.takesVoters() && c.limits.strangers.has(c.source, c.Accepted)
 }
 
-// noteJoin counts a connection for its source, if a credential on the roll has signed its join.
-// The roll is public, so to name one shows nothing.
-func (a *Control) noteJoin(c *Client, join *protocol.Join) {
+// NoteJoin counts a connection for its source, if a credential on the roll has signed its join. The roll is public,
+// so to name one shows nothing. It returns the join's body if it has found the signature true, so that the door need not.
+func (a *Control) NoteJoin(c *Client, frame []byte) (genuine string) {
 	if a.Roll == nil {
-		return
+		return ""
 	}
+	_, body := protocol.Split(frame)
+	join, _ := protocol.ParseJoin(body) // the door refuses one that is not sound
 	s := c.limits.strangers
 	voter, onRoll := a.Roll.Index(join.Credential)
 	if !onRoll || s.isTrusted(c.source) && rand.IntN(checkOneIn) > 0 {
 		c.judged.Store(onRoll)
-		return
+		return ""
 	}
-	if a.IsSigned(join) && s.vouches(voter) && !c.judged.Swap(true) {
+	if !a.IsSigned(&join) {
+		return ""
+	}
+	if s.vouches(voter) && !c.judged.Swap(true) {
 		s.count(c.source, -makesUpFor)
 	}
+	return string(body)
 }
 
 // judge counts a connection that has had its turn against its source, unless it has shown a signed join.

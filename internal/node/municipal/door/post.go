@@ -71,7 +71,7 @@ func (d *Door) flush() {
 	d.held, d.stop = nil, func() {}
 	var arrivals []*Arrival
 	for _, l := range held {
-		if l.arrival != nil {
+		if l.arrival != nil && !l.arrival.checked {
 			arrivals = append(arrivals, l.arrival)
 		}
 	}
@@ -79,7 +79,7 @@ func (d *Door) flush() {
 		d.pass(held, forgeries(d.Signer, arrivals), leader)
 		return
 	}
-	var forged []int
+	var forged []*Arrival
 	d.checking = true
 	d.Host.Work(func() { forged = forgeries(d.Signer, arrivals) }, func() {
 		if d.leader != leader || d.term != term {
@@ -91,23 +91,24 @@ func (d *Door) flush() {
 	})
 }
 
-// forgeries returns the positions of the joins that their credentials have not signed.
-func forgeries(signer *federation.Signer, arrivals []*Arrival) []int {
+// forgeries returns the joins that their credentials have not signed.
+func forgeries(signer *federation.Signer, arrivals []*Arrival) (forged []*Arrival) {
 	m := signer.Manifest()
 	var batch sig.Batch
 	for _, a := range arrivals {
 		request := a.Request(m)
 		batch.Add(request.Credential, request.Digest(m, signer.ID().Office), request.Signature)
 	}
-	return batch.Verify()
+	for _, position := range batch.Verify() {
+		forged = append(forged, arrivals[position])
+	}
+	return forged
 }
 
-func (d *Door) pass(letters []letter, forged []int, leader int) {
-	joins := 0
+func (d *Door) pass(letters []letter, forged []*Arrival, leader int) {
 	for _, l := range letters {
 		if l.arrival != nil {
-			joins++
-			if !d.welcome(l, !slices.Contains(forged, joins-1)) {
+			if !d.welcome(l, !slices.Contains(forged, l.arrival)) {
 				continue
 			}
 			l.Body = l.arrival.Encode()

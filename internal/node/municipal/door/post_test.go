@@ -63,3 +63,18 @@ func TestANewLeaderGetsNoNoteOfTheOldTerm(t *testing.T) {
 	p.expectNotes()
 	p.expectFrames(conn, protocol.KindTicket, protocol.KindAgain)
 }
+
+func TestOnlyTheVeryJoinThatTheProcessHasCheckedIsNotCheckedAgain(t *testing.T) {
+	p, vouched := newPorch(t), joinOf(0, both)
+	vouched.Salt[0]++ // so it passes only if the door takes the process's word
+	other := vouched
+	other.Salt[1]++
+	_, body := protocol.Split(vouched.Frame())
+	p.Connected(1, host.Opening{Accepted: p.Now(), Genuine: string(body)})
+	p.Frame(1, vouched.Frame())
+	p.expectNotes(Joined)
+	p.Connected(2, host.Opening{Accepted: p.Now(), Genuine: string(body)})
+	p.Frame(2, other.Frame())
+	p.expectRefusal(2, protocol.Malformed)
+	p.expectNotes()
+}
