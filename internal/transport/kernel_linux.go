@@ -75,20 +75,26 @@ func overdue(conn net.Conn, wrote [2]time.Time) (late bool) {
 
 // DelayAcks has the acknowledgements of a port's connections wait for the answer that
 // will carry them. Linux otherwise sends its first sixteen by themselves.
-func DelayAcks(port *net.TCPListener) {
-	WithSocket(port, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // a failure costs only packets
-}
+func DelayAcks(port *net.TCPListener) { delayAcks(port) }
+
+// delayAcks does the same for one connection. Linux forgets it once an acknowledgement has waited in vain.
+func delayAcks(socket any) { setOption(socket, unix.TCP_QUICKACK, 0) }
 
 // ackNow acknowledges what has been read. The 40 ms that Linux would wait look like a queue to the sender.
-func ackNow(conn net.Conn) {
-	WithSocket(conn, func(fd int) {
-		on := int32(1)
-		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+func ackNow(conn net.Conn) { setOption(conn, unix.TCP_QUICKACK, 1) }
+
+// holdForClose keeps what is written from now on until conn is closed, or for 200 ms, so that one packet carries both.
+func holdForClose(conn net.Conn) { setOption(conn, unix.TCP_CORK, 1) }
+
+// setOption sets an option of TCP, without telling Go's scheduler. A failure costs only packets.
+func setOption(socket any, option uintptr, value int32) {
+	WithSocket(socket, func(fd int) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 	})
 }
 
 // tcpInfo is unix.GetsockoptTCPInfo without telling Go's scheduler. Even an idle link
-// makes this call and that of ackNow, and each would wake the monitor thread; see [Wire].
+// makes this call and that of setOption, and each would wake the monitor thread; see [Wire].
 func tcpInfo(fd int) (info unix.TCPInfo, err error) {
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)

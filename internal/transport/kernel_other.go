@@ -27,7 +27,11 @@ func pathOf(net.Conn) pathState { return pathState{} }
 
 func overdue(net.Conn, [2]time.Time) bool { return false }
 
+func delayAcks(any) {}
+
 func ackNow(net.Conn) {}
+
+func holdForClose(net.Conn) {}
 
 // transfer reads or writes a socket that does not block.
 func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {

@@ -85,6 +85,9 @@ func newWebSocket(conn *tls.Conn, wire *Wire, side ws.State, maxFrame int) *WebS
 	return w
 }
 
+// isDoors reports whether this is a server's end of a real connection.
+func (w *WebSocket) isDoors() bool { return !w.side.ClientSide() && w.wire != nil }
+
 // Allow sets the size of the largest frame.
 func (w *WebSocket) Allow(maxFrame int) { w.maxFrame.Store(int64(maxFrame)) }
 
@@ -143,8 +146,11 @@ func (w *WebSocket) control(header ws.Header) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
-		if w.ending = host.Goodbye; !w.side.ClientSide() && w.wire != nil && w.isOverdue() { // before the answer is sent
-			w.ending = host.Unreachable
+		if w.ending = host.Goodbye; w.isDoors() {
+			if w.isOverdue() { // before the answer is sent
+				w.ending = host.Unreachable
+			}
+			holdForClose(w.wire)
 		}
 		w.QueueClose()
 		_ = w.Flush() // the other end need not wait for it
@@ -230,6 +236,9 @@ func (w *WebSocket) Flush() error {
 	if w.wrote = [2]time.Time{time.Now(), w.wrote[0]}; d.Len() > onePacket {
 		w.wrote[1] = w.wrote[0]
 	}
+	if w.isDoors() && w.Served() {
+		delayAcks(w.wire) // the voter's goodbye comes next, and is answered at once
+	}
 	_, err := w.tls.Write(d.Bytes())
 	return err
 }
@@ -247,7 +256,7 @@ func (w *WebSocket) isOverdue() bool {
 // checkReach ends a voter's connection if its packets have stopped. A voter who waits sends nothing
 // but acknowledgements, so their lack is the only sign that its network has failed.
 func (w *WebSocket) checkReach() {
-	if w.side.ClientSide() || w.wire == nil || time.Since(w.checked) < timing.LeastBeat {
+	if !w.isDoors() || time.Since(w.checked) < timing.LeastBeat {
 		return
 	}
 	if time.Since(w.opened)-time.Duration(w.heard.Load()) < timing.Unacked {
