@@ -20,7 +20,7 @@ func (n *Node) takeNotice(conn host.Conn, body []byte) {
 
 // knowsNotices reports whether the replica has caught up. A retired one has its seals, but may lack what came after them.
 func (n *Node) knowsNotices() bool {
-	return n.municipal.ready && n.replica.HasApplied() && !n.replica.Status().Retired
+	return n.municipal.ready && n.replica.HasApplied() && !n.replica.Retired()
 }
 
 // KeptOut implements public.Source.

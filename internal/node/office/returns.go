@@ -61,7 +61,7 @@ func (n *Node) File(f record.Filing) (done bool, _ error) { return n.returns.Fil
 
 // PaperTotal implements public.Source.
 func (n *Node) PaperTotal(referendum int) (*record.PaperTotal, []record.Filing, error) {
-	if n.replica.Status().Retired { // it has its seals, but its disk may be a backup that lacks what came after them
+	if n.replica.Retired() { // it has its seals, but its disk may be a backup that lacks what came after them
 		return nil, nil, api.ErrNotReady
 	}
 	return n.PaperSoFar(referendum)
