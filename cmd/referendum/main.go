@@ -38,16 +38,17 @@ type commands struct {
 	Audit   auditCmd   `cmd:"" group:"auditors" help:"Recount every total from public data, live or from an archive."`
 	Archive archiveCmd `cmd:"" group:"auditors" help:"Download all public data, to recount it offline."`
 
-	Keygen   keygenCmd   `cmd:"" group:"setup" help:"Make the key of an official or of the organiser."`
-	Office   officeCmd   `cmd:"" group:"setup" help:"Make an office's keys, and its entry for the manifest."`
-	Doors    doorsCmd    `cmd:"" group:"setup" help:"Add doors to a large office: machines that only take voters' connections."`
-	Roll     rollCmd     `cmd:"" group:"setup" help:"Check a list of residents, or draw an office's credentials from it."`
-	Manifest manifestCmd `cmd:"" group:"setup" help:"Freeze the manifest, or read one."`
-	Init     initCmd     `cmd:"" group:"setup" help:"Make the directories of an office's replicas."`
-	Secrets  secretsCmd  `cmd:"" group:"setup" help:"Back up, renew or destroy an office's secrets for one vote."`
-	Letters  lettersCmd  `cmd:"" group:"setup" help:"Write an office's letters, ready to print."`
-	Check    checkCmd    `cmd:"" group:"setup" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
-	Test     testCmd     `cmd:"" group:"setup" help:"Try the vote before it opens, with ballots that count nowhere."`
+	Keygen     keygenCmd     `cmd:"" group:"setup" help:"Make the key of an official or of the organiser."`
+	Passphrase passphraseCmd `cmd:"" group:"setup" help:"Give a key a passphrase, or change it."`
+	Office     officeCmd     `cmd:"" group:"setup" help:"Make an office's keys, and its entry for the manifest."`
+	Doors      doorsCmd      `cmd:"" group:"setup" help:"Add doors to a large office: machines that only take voters' connections."`
+	Roll       rollCmd       `cmd:"" group:"setup" help:"Check a list of residents, or draw an office's credentials from it."`
+	Manifest   manifestCmd   `cmd:"" group:"setup" help:"Freeze the manifest, or read one."`
+	Init       initCmd       `cmd:"" group:"setup" help:"Make the directories of an office's replicas."`
+	Secrets    secretsCmd    `cmd:"" group:"setup" help:"Back up, renew or destroy an office's secrets for one vote."`
+	Letters    lettersCmd    `cmd:"" group:"setup" help:"Write an office's letters, ready to print."`
+	Check      checkCmd      `cmd:"" group:"setup" help:"Check keys, clocks, peers, relays, certificates and the empty box before opening."`
+	Test       testCmd       `cmd:"" group:"setup" help:"Try the vote before it opens, with ballots that count nowhere."`
 
 	Serve   serveCmd   `cmd:"" group:"operators" help:"Run one replica."`
 	Page    pageCmd    `cmd:"" group:"operators" help:"Serve the voting page, for voting in a browser."`

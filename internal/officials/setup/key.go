@@ -18,12 +18,26 @@ const (
 	publicKeyLabel = "referendum public key v1 "
 )
 
+// ErrNotSecretKey means that a file holds no secret key at all.
+var ErrNotSecretKey = errors.New("this is not a secret key: use the .key file that `referendum keygen` made")
+
+var errNotPublicKey = errors.New("this is not a public key: use the .pub file that `referendum keygen` made")
+
 // CreateKey makes the key of an official or of the organiser, in two new files:
 // name.key, which is secret, and name.pub.
 func CreateKey(name string) (secretFile, publicFile string, err error) {
+	return CreateLockedKey(name, "")
+}
+
+// CreateLockedKey is CreateKey with a passphrase, unless that is empty.
+func CreateLockedKey(name, passphrase string) (secretFile, publicFile string, err error) {
 	secretFile, publicFile = name+".key", name+".pub"
 	key := sig.NewKey(sig.Random(rand.Reader))
-	if err := durable.WriteFile(secretFile, durable.Secret, keyLine(secretKeyLabel, key.Seed())); err != nil {
+	secret, err := lockKey(key, passphrase)
+	if err != nil {
+		return "", "", err
+	}
+	if err := durable.WriteFile(secretFile, durable.Secret, secret); err != nil {
 		return "", "", err
 	}
 	if err := durable.WriteFile(publicFile, durable.Public, keyLine(publicKeyLabel, key.Public())); err != nil {
@@ -32,32 +46,41 @@ func CreateKey(name string) (secretFile, publicFile string, err error) {
 	return secretFile, publicFile, nil
 }
 
-// ReadKey reads the secret half of a person's key.
+// ReadKey reads the secret half of a person's key. If that has a passphrase, it asks for it.
 func ReadKey(path string) (sig.PrivateKey, error) {
-	seed, err := readKeyLine(path, secretKeyLabel, "this is not a secret key: use the .key file that `referendum keygen` made")
+	return ParseFile(path, maxSmallFile, func(file []byte) (sig.PrivateKey, error) {
+		return OpenKey(file, func() (string, error) { return AskPassphrase("Passphrase of " + path + ": ") })
+	})
+}
+
+// OpenKey reads the content of a .key file. It calls passphrase only if the key has one.
+func OpenKey(file []byte, passphrase func() (string, error)) (sig.PrivateKey, error) {
+	line, err := unlockKey(file, passphrase)
+	if err != nil {
+		return sig.PrivateKey{}, err
+	}
+	seed, err := parseKeyLine(line, secretKeyLabel, ErrNotSecretKey)
 	return sig.NewKey(seed), err
 }
 
 // ReadPublicKey reads the public half of a person's key.
 func ReadPublicKey(path string) (sig.PublicKey, error) {
-	return readKeyLine(path, publicKeyLabel, "this is not a public key: use the .pub file that `referendum keygen` made")
+	return ParseFile(path, maxSmallFile, func(file []byte) (sig.PublicKey, error) { return parseKeyLine(file, publicKeyLabel, errNotPublicKey) })
 }
 
 func keyLine(label string, key [32]byte) []byte {
 	return append(base64.StdEncoding.AppendEncode([]byte(label), key[:]), '\n')
 }
 
-// readKeyLine never quotes the file, which may hold a secret.
-func readKeyLine(path, label, otherwise string) ([32]byte, error) {
-	return ParseFile(path, maxSmallFile, func(data []byte) (key [32]byte, err error) {
-		text, err := toUTF8(data)
-		text, found := bytes.CutPrefix(bytes.TrimSpace(text), []byte(label))
-		if err != nil || !found {
-			return key, errors.New(otherwise)
-		}
-		if err := sig.DecodeText(key[:], text); err != nil {
-			return key, fmt.Errorf("the key is damaged: %w", err)
-		}
-		return key, nil
-	})
+// parseKeyLine never quotes the file, which may hold a secret.
+func parseKeyLine(file []byte, label string, otherwise error) (key [32]byte, _ error) {
+	text, err := toUTF8(file)
+	text, found := bytes.CutPrefix(bytes.TrimSpace(text), []byte(label))
+	if err != nil || !found {
+		return key, otherwise
+	}
+	if err := sig.DecodeText(key[:], text); err != nil {
+		return key, fmt.Errorf("the key is damaged: %w", err)
+	}
+	return key, nil
 }
