@@ -11,17 +11,20 @@ import (
 )
 
 // An office needs the records of only two holders, and could keep the third ignorant. If those two
-// were then lost, officials who stand in for them would find no record to compare with. So holders
-// pass their records on to each other. They try once, and no mix waits for that.
+// were then lost, officials who stand in for them would find no record to compare with. So recorders
+// pass their records on to the holders. They try once, and no mix waits for that.
 
 // mentionAfter is the time that the office has to show a batch to the other holders itself. The
 // first mention dials new links, so it also lets the totals come first after a close.
 const mentionAfter = 3 * time.Second
 
-// mentionLater tells the replica of the same number in each other holder that a batch is recorded.
+// mentionLater tells the replica of the same number in each other holder that a batch is recorded. A follower leaves that to its leader.
 func (h *Holder) mentionLater(s subject, id sig.Digest) {
 	h.Host.After(mentionAfter, func() {
-		for _, office := range h.m.Recorders(s.office) {
+		if h.follows {
+			return
+		}
+		for _, office := range h.m.Holders(s.office) {
 			if to := (federation.ReplicaID{Office: office, Replica: h.Signer.ID().Replica}); office != h.self && h.m.HasReplica(to) {
 				h.tellHolder(to, Mention, s, id[:])
 			}

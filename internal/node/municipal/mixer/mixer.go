@@ -73,9 +73,10 @@ type Mixer struct {
 	// told has the key set that each holder's replica has been sent.
 	told map[federation.ReplicaID]*record.KeySet
 
-	window    window
-	mixedAt   time.Duration // when the log last mixed a batch of any lane
-	stopTimer func()
+	window         window
+	mixedAt        time.Duration // when the log last mixed a batch of any lane
+	quickRecorders []int
+	stopTimer      func()
 }
 
 // A queue has the work on one lane.
@@ -111,6 +112,7 @@ type job struct {
 func New(c Config) *Mixer {
 	x := &Mixer{Config: c, m: c.Cosign.Signer.Manifest(), self: c.Cosign.Signer.ID(), burden: map[federation.ReplicaID]int{}, stopTimer: func() {}}
 	x.told, x.window = map[federation.ReplicaID]*record.KeySet{}, window{size: firstWindow}
+	x.quickRecorders = x.m.Holders(x.self.Office)
 	for lane, referendum := range x.m.Offices[x.self.Office].Referenda {
 		x.queues = append(x.queues, &queue{lane: lane, referendum: referendum})
 	}

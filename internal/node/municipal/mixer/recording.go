@@ -25,7 +25,8 @@ type recording struct {
 	mixTime time.Duration
 
 	heard    map[federation.ReplicaID]bool // have answered since the last poll
-	shownTo  map[int]bool                  // holders
+	shownTo  map[int]bool                  // recorders
+	wanted   *holder.Shortlist             // of those
 	conflict string                        // says so, if the batch can never get its records
 }
 
@@ -48,6 +49,7 @@ func (x *Mixer) sign(j *job) {
 		x.readDeposits(j, func() {
 			j.shown = record.ShowCut(keys, record.NewCut(j.lane, j.batch, x.Roll, x.Box.Replacements(j.batch.Credentials()), s.Signatures))
 			j.keys, j.polledAt = keys, x.Host.Now()
+			j.wanted = holder.NewShortlist(x.Host, x.quickHolders(), func() { x.showToSpares(j) })
 			x.stepForward(j)
 			x.poll(j)
 		})
@@ -95,10 +97,28 @@ func (x *Mixer) takeRecord(j *job, from federation.ReplicaID, signed []byte) {
 
 // show sends the batch to a replica that lacks it. At first one replica of each holder is enough, since it tells its leader.
 func (x *Mixer) show(j *job, to federation.ReplicaID) {
-	if (j.rounds > 1 || !j.shownTo[to.Office]) && x.findPlace(j) {
+	if (j.rounds > 1 || !j.shownTo[to.Office]) && x.findPlace(j) && j.wanted.Takes(to.Office) {
 		j.shownTo[to.Office] = true
 		x.sendWithKeys(j, to, holder.Batch, j.keys, j.shown)
 	}
+}
+
+// showToSpares sends the batch to the recorders that have answered the last poll, and were not wanted then.
+func (x *Mixer) showToSpares(j *job) {
+	for id := range holder.Replicas(x.m, x.self.Office, holder.Batch) {
+		if j.shown != nil && j.records == nil && j.heard[id] && !j.shownTo[id.Office] {
+			x.show(j, id)
+		}
+	}
+}
+
+// QuickRecorders returns those that were the first to record the last batch. Before there is one, it returns the holders.
+func (x *Mixer) QuickRecorders() []int { return x.quickRecorders }
+
+// quickHolders returns the holders among those. They keep their places, since a holder that is left out fetches the batch later.
+// The other places go to the first that answer.
+func (x *Mixer) quickHolders() []int {
+	return slices.DeleteFunc(slices.Clone(x.quickRecorders), func(office int) bool { return !x.m.HoldsFor(office, x.self.Office) })
 }
 
 func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
@@ -107,9 +127,11 @@ func (x *Mixer) addRecord(j *job, from federation.ReplicaID, signed []byte) {
 		return
 	}
 	if holders, records := j.answers.Saying(j.id[:]); x.m.MostRecorders(x.self.Office, holders) {
-		j.records = records
+		j.records, x.quickRecorders = records, holders
 		x.timeMix(j)
 		x.stepForward(j)
+	} else {
+		j.wanted.Recorded(len(holders))
 	}
 	before := j.conflict
 	if j.conflict = x.describeConflict(j); before == "" && j.conflict != "" {
