@@ -1,4 +1,4 @@
-# Each door keeps the joins that it has seen
+# Joins are kept in guestbooks, outside the log
 
 ## The problem
 
@@ -9,42 +9,50 @@ A seal lists the voters who asked in time and were not served. It takes them fro
 
 Logging each join is also costly. In a twelfth of the closing rush, joins were 81% of the entries of release 0.10.0.
 
+It was mended in two steps. First each door kept its own joins while the leader still logged them all. That ended the first bug, narrowed the second, and cost one more sync. Then the entries went.
+
 ## What was built
 
-Each replica has a **guestbook**: a small file of the punctual joins that its own door has checked. The ticket waits for that file's sync. The replica hands in the joins that the log lacks, and the followers replace a leader that ignores them. [protocol.md](../docs/protocol.md#the-guestbook) has the rules.
+Each replica has a **guestbook**, a small file of joins. One rule holds at all times: a waiting voter's join is in the log, or synced in the books of a majority. A close counts only with the **seconds** of a majority, each of which is one replica's signed list of its book. The two majorities share a replica. [protocol.md](../docs/protocol.md#the-guestbook) has the steps.
 
-Under manifest 6 every replica already adds the log's waiters to a close. A liar could still have pushed a genuine request out with eight forged ones, so that is mended too.
+The leader gets each join anyway, so with three replicas a follower's door costs no message: the door and the leader are the majority. The leader's own door costs one. A book checks another server's join only when it needs it: to log it, to hand it on, to list it, or because a different request of that voter has come. Most are never checked a second time.
 
-The file holds what the log's entries of waiters hold: a credential's signed request, and no token. It needs no backup, since a restored or empty file only costs the joins that had reached no log. A rebuilt replica starts with an empty one. It holds no secret, so `secrets destroy` has nothing to do with it.
+The file holds what the log's entries of waiters hold: a credential's signed request, and no token. It needs no backup, and a rebuilt replica starts with an empty one. It holds no secret, so `secrets destroy` has nothing to do with it.
 
 ## The options
 
 `TestWhatAVoterCosts` counts the events of all the simulated machines for one voter. The village has a voter every 3 s, and the town has ten a second. Messages include the heartbeats of the other offices.
 
-| | Village: entries, syncs, messages | Town: the same | The two bugs |
+| | Village: entries, syncs, messages | Town: the same | Outlasts a power cut that ends one disk |
 | --- | --- | --- | --- |
-| Before | 1.93, 14.0, 102 | 0.93, 2.99, 7.5 | Both |
-| **Books, and the leader still logs each join** | **1.93, 15.0, 102** | **0.93, 3.99, 7.5** | Narrowed to the limits below |
-| Books only: the leader sends each join to all books | 0.93, 11.3, 91 | 0.06, 3.16, 5.6 | The same, in the few tests that were run |
-| Books only: each door keeps its own, and hands in after 2 s | 0.93, 9.3, 89 | 0.03, 1.25, 3.5 | The same, in the few tests that were run |
+| Release 0.10.0's way: an entry for each join | 1.93, 14.0, 102 | 0.93, 2.99, 7.5 | Yes |
+| Books, and still an entry for each join | 1.93, 15.0, 102 | 0.93, 3.99, 7.5 | Yes |
+| Books only: all replicas sync each join | 0.93, 11.3, 91 | 0.06, 3.16, 5.6 | Yes |
+| **Books only: a majority syncs each join** | **0.93, 10.3, 90** | **0.06, 2.25, 4.5** | Yes |
+| Books only: the door alone syncs it | 0.93, 9.3, 89 | 0.03, 1.25, 3.5 | No |
 
-So what was built costs one more sync for each join, or for each group of joins at a busy door. It saves nothing yet.
+The third and fifth rows were trials of a few lines, which the history of this folder has as patches. The fifth is the cheapest, but for 2 to 4 s a join is on one disk. To send it to the others without a sync would not help, since a power cut takes their memory. So two syncs are the floor for a join that shares them with no other.
 
-The third row is kept in [guestbook-without-entries.patch](guestbook-without-entries.patch), which applies to the first commit of the guestbook. It is not finished:
+These are weaker than an entry for each join. Each takes two faults within the 2 to 4 s before the leader logs a join:
 
-- The scripts in `line/testdata/waiters.txt` and two tests count entries, and the scripts' fake office has no books.
-- A join now spends 2 s in the books alone, where the log had it at once. A new leader must have taken in the books before it refuses a voter whom the last leader had met, and before it closes. The patch has no such wait.
-- The keepers get no copy of a book, so an office that loses all its disks forgets more.
-- Each replica checks each join's signature, and all three still sync it. One sync would outlast a power cut, but not a power cut that also ends that disk, which 0.10.0 outlasts.
+- Both disks that have it are lost, or one is lost and the other's machine stays away until the close. With an entry, the third disk had it.
+- The follower that the leader has picked was cut off within the last heartbeat, and the leader then fails and stays away until the close.
 
-The last row is the cheapest, and is [guestbook-one-sync.patch](guestbook-one-sync.patch). Until a minute before last call the leader logs no join as it comes. Each door's book hands in those who still wait after 2 s, all in one entry. A join then costs the one sync of its own door. This is left to do:
+The keepers also get a join 2 to 4 s later than they did.
 
-- For 2 to 4 s a join is on one disk, or only in the memory of an added door. If that machine dies with the leader and stays away, she is forgotten, where today that takes a failure within 50 ms. Sending the join to the other replicas without a sync would close most of that gap.
-- Only the tests of costs, failovers and power cuts were run, and they pass. Neither the rest of the simulation nor any real process has seen it.
-- The scripts in `line/testdata/waiters.txt` have no book, and so still test the old way.
-- The sync of the door is 1.0 of the 1.25. Only joins that share a sync can bring that under one. At ten voters a second, that means holding tickets back for about 100 ms, or not having them wait at all.
+## The seconds
 
-Two other ways to hold a leader to a join were rejected without being built. A follower could refuse to sign the seal, but the close is in the log by then, so the office would stall for good. It could refuse to store a close that lacks a join, but an honest leader's close can cross a join on its way, and the entry that mends that would wait behind it.
+An earlier design had the followers complain of a leader that kept joins out of the log, and replace it. That took both of them and 12 s, so it did nothing for a voter who came just before the close. The seconds replace it. A leader that ignores joins now stays in office, and its close lists them all the same.
+
+| Option | Why not |
+| --- | --- |
+| A follower signs only a close that lists all its joins | An honest close can cross a join on its way, and then needs another round trip, with no bound on their number. A second that carries its own list always takes one |
+| Followers send their seconds unasked at the closing time, which would add no round trip | An office that stays open after an outage would close on lists that are minutes old |
+| A follower refuses to sign the seal | The close is in the log by then, so the office would stall for good |
+| A follower refuses to store such a close | The entry that mends it would wait behind it |
+| A close without seconds counts, and marks its voters as uncounted | A key that is replaced between the seconds and the entry would then mark an honest close. The leader now just asks again |
+
+A second names its term and closing time, and a follower gives none before that time. A liar can still collect them at the closing time, and so hide whoever comes later. It could as well have closed then, which is *leader-withholds-service*. Under manifest 5 the log of a vote may hold a close without seconds, which must still count, so there a liar can leave them out.
 
 ## What went wrong on the way
 
@@ -54,9 +62,15 @@ The new syncs also moved the simulator's random numbers, and `TestNoOutageOfAdde
 
 We first blamed the merging of the two reports. But that is by design, and costs at most the longest way back, which is 40.2 s there. The other 6.8 s came from the joins that had lain unread in the paused doors. Each seemed to have a round trip of 20 s, and the leader lengthened the way back for so slow a line. It now ignores a round trip that overlaps the trouble of the door that measured it. That alone did not help in 7 of 15 seeds, since the joins came ahead of the door's report. So an added door now reports as soon as it has a leader again (`TestAPausedDoorDoesNotPassForASlowLine`).
 
-## The check
+Taking the entries away showed three more faults.
 
-A model that had not written the change read it, and tried it in the simulation and in tests of the book alone. It did not try it on real processes. It found and mended the following.
+- A leader whose book could not be written kept its joins only in memory (`TestAVoterWhoseDoorCouldNotWriteIsServedOrListedAsBefore`). A failed write now has the joins logged, or handed to the other replicas, at once.
+- A new leader had learnt from the log who had joined since the last pulse, and expected them. Each record now has its time, and the leader asks the books.
+- Village 8000370 of the random closes lost seven voters, because its voters now drew other doors. The network was down for 29 s, and the first 27 to get through came for receipts that they had missed. Only the very first of such voters was believed about the lull, and after the closing time it takes three. The old run had passed because three newcomers happened to be among them. Each such voter is now believed, once.
+
+## The check of the first step
+
+The complaints that this table mentions are gone. A model that had not written the change read it, and tried it in the simulation and in tests of the book alone. It did not try it on real processes. It found and mended the following.
 
 | What was wrong | The rule now |
 | --- | --- |
@@ -77,13 +91,3 @@ An honest leader can still be unseated if both followers keep applying entries, 
 **A join that only the liar has seen.** In one run, a voter reaches the lying leader's own door, which drops her join, and she gives up before her device tries another door. In the other, nobody comes. No honest machine gets a different byte, so no rule of theirs can list her. What holds is that she is served if she goes on trying (`TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`).
 
 A model that had not written these two arguments has checked them, and both hold. They are now limits in [guarantees.md](../docs/guarantees.md#limits).
-
-## What could still be mended
-
-The rest of *leader-hides-unserved* stays a known issue, since an honest server has the join and the runs therefore differ (`TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, marked).
-
-- Replacing a liar takes both other replicas and at least 12 s, and they stop complaining at the closing time. By default last call is twelve minutes before that, so a punctual voter comes so late only after an outage.
-- A liar that keeps one of its entries from counting puts the complaint off. It serves nobody meanwhile.
-- Under manifest 5 nobody complains, and a liar's close can leave out logged waiters.
-
-One rule could narrow the first two to the time of a message: a close counts only if a majority of the replicas has signed it, and a replica signs none that lacks a join of its book. It was not built. It changes the entry of the close, and adds a round trip to every total. Having a replica file a leftover join as a notice does not work, since a notice is another signed format, and also goes through the leader.

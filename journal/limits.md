@@ -49,7 +49,7 @@ No signature helps, since the liar signs both of its accounts. That part was tho
 Signed tenures would stop the second, which is the one that the test shows. The first would still stop the office, unless terms rose only on a majority's signed word, which Raft lacks. The messages that we know to crash a replica are refused (`TestLeaderCannotStopAFollowerWithAFalseMessage`).
 Release 0.10.0 [signs tenures and rations terms](bugs/peer-stops-its-office.md).
 
-**A leader that hides unserved voters** (*leader-hides-unserved*). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
+**A leader that hides unserved voters** (*leader-hides-unserved*, [ended](guestbook.md)). A waiting voter's request is at one machine. If that one drops it and goes on saying "queued", every other machine
 gets the same messages as if the voter had never come. So no rule of theirs can count it. Followers could add their own doors' voters to a close, but a small office's voters all try one door first, and that may be the liar's.
 A follower now signs the leader's word that a voter is in line, but sees only a mark, and so cannot hold the leader to it. Followers that kept the requests which they confirm could, for voters who have waited that long. That is possible, and was not built. A voter whom a leader refuses does hold a signed refusal, which contradicts the sealed log.
 

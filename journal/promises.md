@@ -125,3 +125,7 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | not yet |
 | The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | not yet |
 | `simulation.TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, which was marked | `TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`, and the marked `TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose` | No honest server gets a byte from those voters, so [no rule can list them](guestbook.md#what-no-rule-can-mend). The first tests what does hold, and the second is the part of the bug that could be mended | not yet |
+| `simulation.TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, which was marked | The same without its mark, once for each follower whose second the leader ignores | [A close takes in the books of a majority](guestbook.md) | not yet |
+| The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | not yet |
+| `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | not yet |
+| `TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor`; `TestWhatAVoterCosts`; `TestTheBookOfABusyDoorStaysSmall`; the planted bug `a leader that logs no waiters` | One entry for a lone voter, in place of two; lower limits; records of 149 bytes; the lines as they now read | A join is no entry | not yet |

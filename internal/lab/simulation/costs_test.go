@@ -17,8 +17,8 @@ func TestWhatAVoterCosts(t *testing.T) {
 		span                     time.Duration // over which they come
 		entries, syncs, messages float64       // the most for one voter
 	}{
-		{"village", 40, 2 * time.Minute, 2, 16, 108},
-		{"town", 600, time.Minute, 1, 4.2, 8},
+		{"village", 40, 2 * time.Minute, 1, 11, 95},
+		{"town", 600, time.Minute, 0.08, 2.4, 4.8},
 	} {
 		t.Run(each.name, func(t *testing.T) {
 			const from = 10 * sec

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/municipal/guestbook"
 	"referendum/internal/timing"
@@ -171,7 +172,7 @@ func TestAHangingDiskHoldsNoVoterBackForLong(t *testing.T) {
 // Ten voters come in each second, so the book is never empty. A join stays there until its entry counts, and until the next look.
 func TestTheBookOfABusyDoorStaysSmall(t *testing.T) {
 	t.Parallel()
-	const voters, recordSize = 600, 141
+	const voters, recordSize = 600, 149
 	s := newTown(t, 1, 1000, 2*time.Minute)
 	addHonest(s, voters, sec, time.Minute)
 	s.Pass(time.Minute)
@@ -303,14 +304,153 @@ func TestAJoinThatIsHandedInAfterTheDoorsHaveShutIsListed(t *testing.T) {
 	expectCounts(t, s, 0, 1, 1)
 }
 
-// With last call only 8 s before the closing time, the followers have no time to replace the leader.
+// They come at the last moment, and give up at once. The leader takes the second of either follower, and their door is only one of those.
 func TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose(t *testing.T) {
-	known.Bug(t, "leader-hides-unserved", "and 0 are listed")
+	t.Parallel()
+	for ignored := 1; ignored <= 2; ignored++ {
+		s := newTown(t, 1, 200, townCloses)
+		useDoor(s, 2)
+		for _, v := range addHonest(s, 10, townLastCall-sec, townLastCall-sec) {
+			s.After(townLastCall-sec/2, v.Quit)
+		}
+		ignoreSecondsOf(s, ignored)
+		expectListedDespiteALiar(t, s)
+	}
+}
+
+func ignoreSecondsOf(s *simulation.Simulation, replica int) {
+	s.Drop = func(e world.Event) bool {
+		_, notes, _ := door.ParseNotes(e.Body)
+		return e.Message == host.KindDoor && e.Machine.Replica+e.Peer.Replica == replica &&
+			slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == door.Seconded })
+	}
+}
+
+// Their own network keeps them out until 3 s before the closing time, which is too late for any join to be found missing.
+func TestALeaderCannotHideAVoterBehindTheOtherFollowersSecond(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
-	useDoor(s, 2)
-	for _, v := range addHonest(s, 10, townLastCall-sec, townLastCall-sec) {
-		s.After(townLastCall-sec/2, v.Quit)
+	const through = townCloses - 3*sec
+	s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+		return sideDoor(boaster(session, through), 2)
 	}
+	for _, v := range addHonest(s, 2, through, through) {
+		s.After(through+sec/2, v.Quit)
+	}
+	ignoreSecondsOf(s, 2)
 	expectListedDespiteALiar(t, s)
+}
+
+// The lying leader is then switched off, and the next one closes.
+func TestACloseCountsOnlyWithTheSecondsOfAMajority(t *testing.T) {
+	t.Parallel()
+	type seconds = []ballotbox.Second
+	for name, entryOf := range map[string]func(*ballotbox.Close, seconds) []byte{
+		"none":          func(c *ballotbox.Close, _ seconds) []byte { return c.Entry() },
+		"its own":       func(c *ballotbox.Close, all seconds) []byte { return c.SecondedEntry(all[:1]) },
+		"its own twice": func(c *ballotbox.Close, all seconds) []byte { return c.SecondedEntry(seconds{all[0], all[0]}) },
+		"one without its requests": func(c *ballotbox.Close, all seconds) []byte {
+			all[1].Requests = all[1].Requests[min(1, len(all[1].Requests)):]
+			return c.SecondedEntry(all)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			giveUpAtAFollower(s)
+			s.Drop = func(e world.Event) bool { // so the leader logs none of them
+				_, notes, _ := door.ParseNotes(e.Body)
+				return e.Message == host.KindDoor && e.Machine.Replica*e.Peer.Replica == 0 &&
+					slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined || n.Kind == door.Unlogged })
+			}
+			lies := alterCloses(s, entryOf)
+			if !s.RunUntil(townCloses+time.Minute, func() bool { return *lies > 0 }) {
+				t.Fatal("the leader has not lied")
+			}
+			s.Pass(timing.Tick)
+			if phase := simulation.NodeOn(s.Offices[leaf][1]).Status().Referenda[0].Phase; phase != api.Open {
+				t.Fatal(lieWorks, "and the vote is", phase)
+			}
+			s.Offices[leaf][0].Kill()
+			finishVote(t, s)
+			expectCounts(t, s, 0, 0, len(s.Voters))
+		})
+	}
+}
+
+// laterClose is so long after the joins that the office does not wait for their voters.
+const laterClose = 3 * time.Minute
+
+// The office loses its power a moment after their joins, and one replica comes back without its disk. They never return.
+func TestAPowerCutThatEndsOneDiskForgetsNobody(t *testing.T) {
+	t.Parallel()
+	for at := range 3 {
+		for lost := range 3 {
+			t.Run(fmt.Sprint("door ", at, " disk ", lost), func(t *testing.T) {
+				s := newTown(t, 1, 200, laterClose)
+				joinAndGiveUp(t, s, at)
+				for _, m := range s.Offices[leaf] {
+					m.CutPower()
+					s.After(3*sec, m.Start)
+				}
+				s.Offices[leaf][lost].Disk.Restore(nil)
+				s.Pass(laterClose)
+				finishVote(t, s)
+				expectCounts(t, s, 0, 0, len(s.Voters))
+			})
+		}
+	}
+}
+
+// joinAndGiveUp has five voters join at a door within 40 ms. It returns timing.Leeway after the last ticket, when they give up.
+func joinAndGiveUp(t *testing.T, s *simulation.Simulation, door int) {
+	t.Helper()
+	useDoor(s, door)
+	for i := range 5 {
+		arriving(s, 5*sec+time.Duration(i)*10*time.Millisecond, 180*time.Millisecond)
+	}
+	s.Pass(5 * sec)
+	if tickets := countTickets(s); !s.RunUntil(3*sec, func() bool { return *tickets >= len(s.Voters) }) {
+		t.Fatal("they got no tickets")
+	}
+	s.Pass(timing.Leeway)
+	for _, v := range s.Voters {
+		v.Quit()
+	}
+}
+
+// The leader and their door never come back, so the close rests on the one book that a majority has beyond theirs.
+func TestAMajorityOfFiveHasEachJoin(t *testing.T) {
+	t.Parallel()
+	for at := range 2 {
+		for other := 1; other < 5; other++ {
+			spec := newSpec(1, 5, 200, []int{40}, 1, hours{0, laterClose})
+			spec.Mixing = townMixing
+			s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+			joinAndGiveUp(t, s, at)
+			s.Offices[leaf][0].Kill()
+			s.Offices[leaf][other].Kill()
+			s.Pass(laterClose)
+			finishVote(t, s)
+			expectCounts(t, s, 0, 0, len(s.Voters))
+		}
+	}
+}
+
+// One follower has stood still for a while, and comes back only as the leader fails for good.
+func TestTheLeaderSendsItsOwnDoorsJoinsToAFollowerThatWorks(t *testing.T) {
+	t.Parallel()
+	for away := 1; away <= 2; away++ {
+		s := newTown(t, 1, 200, laterClose)
+		s.After(3*sec, func() {
+			s.Drop = func(e world.Event) bool {
+				return e.Message != 0 && e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine.Replica == away || e.Peer.Replica == away)
+			}
+		})
+		joinAndGiveUp(t, s, 0)
+		s.Offices[leaf][0].Kill()
+		s.Drop = nil
+		s.Pass(laterClose)
+		finishVote(t, s)
+		expectCounts(t, s, 0, 0, len(s.Voters))
+	}
 }

@@ -93,7 +93,7 @@ var plantedBugs = []struct {
 		lineDir + "stragglers.go", "s.count >= tooManyToFeign", "@ && !BUG",
 	}}},
 	{"a new leader that misses nobody", "TestVotersOnAnotherNetworkEndNoBlackout", "have no receipt", []patch{{
-		lineDir + "pulses.go", "for _, name := range expected {", "if BUG { return }; @",
+		lineDir + "pulses.go", "for _, name := range h.expected[known:] {", "if BUG { return }; @",
 	}}},
 	{"a silence of the other offices that costs no time", "TestALineInTheTownHall", "have no receipt", []patch{{
 		lineDir + "trouble.go", "if cut != t.cut", "@ && !BUG",
@@ -138,12 +138,24 @@ var plantedBugs = []struct {
 		lineDir + "missing.go", "m.certain = m.certain ||", "@ BUG ||",
 	}}},
 	{"a leader that logs no waiters", "TestAFailoverForgetsNobodyWhoHadJustJoined", "voters not served", []patch{{
-		lineDir + "line.go", "l.logWaiters()", "if !BUG { @ }",
+		lineDir + "line.go", "l.keepWaiters()", "if !BUG { @ }",
 	}, {
-		"internal/node/municipal/guestbook/guestbook.go", "b.news(j.Waiter); j.Lanes != 0", "@ && !BUG", // or the doors would hand them in
+		"internal/node/municipal/guestbook/guestbook.go", "b.Box.Unlogged(voter, r.Waiter); r.Lanes == 0", "@ || BUG", // or the doors would hand them in
 	}}},
 	{"a waiter whose word was not taken", "TestTheNextLeaderServesAVoter", "a latecomer has voted", []patch{{
 		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",
+	}}},
+	{"a join in one book", "TestAPowerCutThatEndsOneDiskForgetsNobody", "voters not served", []patch{{
+		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, others[:needed]...)", "if !BUG { @ }",
+	}}},
+	{"a join for a follower that is away", "TestTheLeaderSendsItsOwnDoorsJoins", "voters not served", []patch{{
+		"internal/node/replica/progress.go", "return cmp.Compare(q.heardAt, p.heardAt)", "if BUG { return 0 }; @",
+	}}},
+	{"a follower that shares no late join", "TestALeaderCannotHideAVoterBehind", lieWorks, []patch{{
+		"internal/node/municipal/guestbook/close.go", "closes(lane).Sub(now) <= closeAhead", "@ && !BUG",
+	}}},
+	{"a close that needs no seconds", "TestACloseCountsOnlyWith", "voters not served", []patch{{
+		ballotboxDir + "second.go", "return kind == kindClose", "@ && !BUG",
 	}}},
 	{"a close that lists only whom its leader names", "TestALeaderCannotHideAVoter", lieWorks, []patch{{
 		ballotboxDir + "close.go", "range b.pools[lane].held() {", "@ if BUG { break }",

@@ -89,7 +89,7 @@ func TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor(t *testing.T) {
 	s.Pass(4 * sec)
 	before := s.Running(leaf)[0].Replica().Applied
 	passUntil(s, last.Arrives+4*sec)
-	if entries := s.Running(leaf)[0].Replica().Applied - before; entries != 2*villageFloor { // one for the join, and one for the ballot
+	if entries := s.Running(leaf)[0].Replica().Applied - before; entries != villageFloor {
 		t.Errorf("%d lone voters took %d entries", villageFloor, entries)
 	}
 	expectSaved(t, s, s.Voters[1:])

@@ -59,7 +59,7 @@ func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex 
 	office := &signer.Manifest().Offices[signer.ID().Office]
 	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
 	a.rank = uint64(h.Wall().UnixMilli())<<16 | uint64(binary.BigEndian.Uint16(new(sig.Random(h.Rand()))[:]))
-	a.joins = &guestbook.Courier{Host: h, Outbox: &a.outbox, Replicas: len(office.Replicas)}
+	a.joins = &guestbook.Courier{Host: h, Outbox: &a.outbox, Replicas: len(office.Replicas), Clock: a.Time, Closes: a.closes}
 	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.Time, Closes: a.closes, Book: a.joins})
 	a.call()
 	return a

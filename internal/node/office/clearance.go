@@ -7,7 +7,7 @@ import (
 	"referendum/internal/node/replica"
 )
 
-// admitted is [Node.cleared], but lets nothing take effect that a replaced official has signed, or that lacks its stamp.
+// admitted is [Node.cleared], but lets nothing take effect that a replaced official has signed, or that lacks its stamp or its seconds.
 func (n *Node) admitted(e replica.Entry) (_ replica.Entry, allowed bool) {
 	e, allowed = n.cleared(e)
 	if !allowed {
@@ -16,6 +16,9 @@ func (n *Node) admitted(e replica.Entry) (_ replica.Entry, allowed bool) {
 	if n.parent != nil {
 		d := n.parent.DeclarationIn(e.Data)
 		return e, d == nil || n.mayLog(&d.Document)
+	}
+	if n.municipal.box.LacksSeconds(e.Data) {
+		return e, false
 	}
 	order := n.municipal.box.OrderIn(e)
 	return e, order == nil || n.mayLog(&order.Document)

@@ -32,6 +32,11 @@ func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 	for _, e := range entries {
 		due = later(due, r.due(e.GetData()))
 	}
+	return r.IsEarly(from, due)
+}
+
+// IsEarly reports whether a peer asks for something before the time at which it is due, and raises the alarm if that is sure.
+func (r *Replica) IsEarly(from int, due time.Time) bool {
 	after := func(now time.Time) bool { return due.Sub(now) > api.MaxSkew }
 	if !after(r.host.Wall()) {
 		return false

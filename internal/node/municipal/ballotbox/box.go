@@ -55,7 +55,6 @@ type Box struct {
 
 	clock      Clock
 	pulse      Pulse
-	sincePulse []int // see [Box.JoinedSincePulse]
 	waiters    waiters
 	amendments amendments
 
@@ -145,7 +144,7 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeMixed(run, f.mix)
 	case kindHoldV2, kindIssueV2, kindUnopenedV2:
 		return b.judgeV2(e)
-	case kindClose:
+	case kindClose, kindSecondedClose:
 		return b.judgeClose(f)
 	case kindClock:
 		return judgeClock(e.Data)

@@ -579,6 +579,7 @@ func FuzzEntries(f *testing.F) {
 	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), pulse.Entry()} {
 		f.Add(seed)
 	}
+	f.Add((&Close{Closes: federationtest.Closes, At: federationtest.Closes}).SecondedEntry([]Second{{Requests: other.Requests}, {}}))
 	f.Add(WaitersEntry([]Waiter{{Lanes: 1, Request: other.Requests[0]}, {}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, e := newBox(), replica.Entry{Index: 2, Term: 1, Data: data}

@@ -25,10 +25,11 @@ type Close struct {
 	CutShort bool
 	Evening  record.Evening
 
-	unweighed bool // it is of a release up to 0.9.0
+	unweighed bool                 // it is of a release up to 0.9.0
+	seconded  []federation.Request // those of its seconds, which have not been checked
 }
 
-// Entry returns the entry that carries c out.
+// Entry returns the effect that carries c out. Before manifest 6 that is an entry too; see [Close.SecondedEntry].
 func (c *Close) Entry() []byte {
 	b := wire.AppendU8(head(kindClose, shuffle.RunID{}, len(c.Requests)*federation.RequestSize), c.Lane)
 	b = wire.AppendList(wire.AppendU64(b, uint64(c.Closes.UnixMilli())), c.Requests, appendRequest)
@@ -96,19 +97,25 @@ func (b *Box) judgeClose(f *finding) []byte {
 	if c == nil || b.closed.Has(c.Lane) || c.Closes.UnixMilli() != b.Closes(c.Lane).UnixMilli() {
 		return nil
 	}
-	if b.manifest.Version >= federation.LineageVersion {
-		whole := *c
-		leftOut, isAll := b.waitersLeftOut(c)
-		whole.Requests, whole.Uncounted = append(slices.Clip(c.Requests), leftOut...), c.Uncounted || !isAll
-		c = &whole
-	}
-	return c.Entry()
+	whole := *c
+	leftOut, isAll := b.leftOut(c)
+	whole.Requests, whole.Uncounted = append(slices.Clip(c.Requests), leftOut...), c.Uncounted || !isAll
+	return whole.Entry()
 }
 
-// waitersLeftOut returns the genuine requests that the log has for a lane, of voters whom its close does not list.
-// An honest leader leaves none out while it has room. The effect must fit an entry too, so they may not be all.
-func (b *Box) waitersLeftOut(c *Close) (requests []federation.Request, isAll bool) {
-	waiters := b.Waiters(c.Lane)
+// leftOut returns the genuine requests of voters whom a close does not list, although its seconds do or, under manifest 6,
+// the log does. The effect must fit an entry too, so they may not be all.
+func (b *Box) leftOut(c *Close) (requests []federation.Request, isAll bool) {
+	waiters := map[int][]federation.Request{}
+	if b.manifest.Version >= federation.LineageVersion {
+		waiters = b.Waiters(c.Lane)
+	}
+	for _, q := range c.seconded {
+		voter, onRoll := b.roll.Index(q.Credential)
+		if onRoll && (q.Lanes &^ b.Settled(voter)).Has(c.Lane) {
+			waiters[voter] = append(waiters[voter], q)
+		}
+	}
 	for _, q := range c.Requests {
 		delete(waiters, b.voterOf(&q))
 	}

@@ -6,6 +6,9 @@ import "time"
 // time that it names. A close changes nothing unless that is the time in force.
 func Due(entry []byte) time.Time {
 	switch kind, _, r := split(entry); kind {
+	case kindSecondedClose:
+		readSeconds(r)
+		fallthrough
 	case kindClose:
 		r.U8()
 		return time.UnixMilli(int64(r.U64()))

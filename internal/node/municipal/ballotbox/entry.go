@@ -32,6 +32,8 @@ const (
 	kindWaiters = 22
 	kindPulse   = 45
 
+	kindSecondedClose = 46 // its effect has kindClose
+
 	kindWithdrawal = 27 // up to release 0.9.0 it had kindOrder, under which no paper polls bar it
 )
 

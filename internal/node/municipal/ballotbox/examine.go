@@ -46,6 +46,8 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 	switch {
 	case kind == kindClose:
 		return f, []func(){func() { f.closing = b.checkClose(r) }}
+	case kind == kindSecondedClose:
+		return f, []func(){func() { f.closing = b.checkSeconded(e.Term, r) }}
 	case b.manifest.Version < federation.MixVersion:
 	case kind == kindOrder, kind == kindWithdrawal:
 		return f, []func(){func() { f.order, _ = record.OpenDispatched(b.manifest, r.Rest()) }} // a false one changes nothing

@@ -1,7 +1,6 @@
 package ballotbox
 
 import (
-	"slices"
 	"time"
 
 	"referendum/federation"
@@ -53,20 +52,9 @@ func judgePulse(entry []byte) []byte {
 }
 
 func (b *Box) applyPulse(r *wire.Reader) Event {
-	b.pulse, b.sincePulse = readPulse(r), nil
+	b.pulse = readPulse(r)
 	return Event{}
 }
-
-// noteJoin notes a place on the roll whose request the log has just got. A pulse has a last voter only near a
-// last call. Earlier in the day pulses are rare, so those who have joined since the last one may be long gone.
-func (b *Box) noteJoin(voter int) {
-	if !b.pulse.LastVoter.IsZero() && len(b.sincePulse) < MaxMissed && !slices.Contains(b.sincePulse, voter) {
-		b.sincePulse = append(b.sincePulse, voter)
-	}
-}
-
-// JoinedSincePulse returns the places of some voters who joined near a last call, too late for the last pulse to name them.
-func (b *Box) JoinedSincePulse() []int { return b.sincePulse }
 
 // Pulse returns the last that the log has.
 func (b *Box) Pulse() Pulse { return b.pulse }

@@ -28,15 +28,21 @@ const maxWaiters = 8
 
 // WaitersEntry returns the entry that notes up to MaxRequests waiters.
 func WaitersEntry(some []Waiter) []byte {
-	return wire.AppendList(head(kindWaiters, shuffle.RunID{}, len(some)*(5+federation.RequestSize)), some, func(b []byte, w Waiter) []byte {
-		return w.Request.Append(wire.AppendU32(b, int(w.Lanes)))
-	})
+	return wire.AppendList(head(kindWaiters, shuffle.RunID{}, len(some)*(5+federation.RequestSize)), some, AppendWaiter)
+}
+
+// AppendWaiter appends a waiter's encoding.
+func AppendWaiter(b []byte, w Waiter) []byte {
+	return w.Request.Append(wire.AppendU32(b, int(w.Lanes)))
+}
+
+// ReadWaiter reads what [AppendWaiter] wrote.
+func ReadWaiter(r *wire.Reader) Waiter {
+	return Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
 }
 
 func readWaiters(r *wire.Reader) []Waiter {
-	some := wire.ReadList(r, MaxRequests, func(r *wire.Reader) Waiter {
-		return Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
-	})
+	some := wire.ReadList(r, MaxRequests, ReadWaiter)
 	if r.Len() > 0 {
 		for range some {
 			r.Bool() // 0.9.0 noted who was still there
@@ -59,7 +65,6 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 	for _, w := range readWaiters(r) {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
 			all[voter] = b.withWaiter(all[voter], w)
-			b.noteJoin(voter)
 		}
 	}
 	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.
@@ -83,15 +88,6 @@ func (b *Box) withWaiter(kept []Waiter, w Waiter) []Waiter {
 		covered |= more
 		return more == 0
 	})
-}
-
-// ParseWaiters decodes a [WaitersEntry]. It returns nil for anything else.
-func ParseWaiters(entry []byte) []Waiter {
-	kind, _, r := split(entry)
-	if some := readWaiters(r); kind == kindWaiters && r.Done() == nil {
-		return some
-	}
-	return nil
 }
 
 // Genuine returns those of some waiters whose credentials have signed their requests.

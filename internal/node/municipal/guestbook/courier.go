@@ -1,8 +1,9 @@
 package guestbook
 
 import (
-	"slices"
+	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
@@ -11,21 +12,26 @@ import (
 )
 
 // A Courier stands in for a [Book] at an added door, which has no disk and no log. It cannot know which
-// joins the log lacks, so it sends them all to every replica. It first waits for as long as it takes
-// to notice that the office has failed. By then the log has nearly all, and those cost a replica only a look-up.
+// joins the log lacks, so it sends them all to every replica. Unless their close is near, it first waits for as long as it
+// takes to notice that the office has failed. By then the log has nearly all, and those cost a replica only a look-up.
 type Courier struct {
 	Host     host.Host
 	Outbox   *door.Outbox
 	Replicas int
+	Clock    func() time.Time
+	Closes   func(lane int) time.Time
 
-	newer, older []ballotbox.Waiter // those that came since the last round, and before it
+	newer, older []record // those that came since the last round, and before it
 	hasLeader    bool
 	isDue        bool // a round is
 }
 
 // Enter implements door.Book.
 func (c *Courier) Enter(w ballotbox.Waiter, kept func()) {
-	c.newer = append(c.newer, w)
+	r := record{w, c.Clock()}
+	if c.newer = append(c.newer, r); nearsClose(w.Lanes, c.Closes, r.came) {
+		c.send([]record{r})
+	}
 	c.plan()
 	kept()
 }
@@ -47,18 +53,25 @@ func (c *Courier) plan() {
 }
 
 func (c *Courier) round() {
-	if c.isDue = false; c.hasLeader {
-		c.send(c.older)
-		c.older, c.newer = c.newer, nil
-		c.plan()
+	if c.isDue = false; !c.hasLeader {
+		return
 	}
+	c.send(c.older)
+	c.older, c.newer = c.newer, nil
+	var lanes federation.Lanes
+	for _, r := range c.older {
+		lanes |= r.Lanes
+	}
+	if nearsClose(lanes, c.Closes, c.Clock()) {
+		c.send(c.older)
+	}
+	c.plan()
 }
 
-func (c *Courier) send(joins []ballotbox.Waiter) {
-	for some := range slices.Chunk(joins, mostAtOnce) {
-		note := door.Note{Kind: door.Unlogged, Body: ballotbox.WaitersEntry(some)}
-		for to := range c.Replicas {
-			c.Outbox.Add(to, note)
-		}
+func (c *Courier) send(records []record) {
+	all := make([]int, c.Replicas)
+	for i := range all {
+		all[i] = i
 	}
+	send(c.Outbox, records, all...)
 }

@@ -12,7 +12,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -20,7 +19,7 @@ import (
 // File is the name of a [Book] on a replica's disk. The README of package replica gives its format.
 const File = "joins"
 
-const version, recordSize = 1, 1 + 4 + federation.RequestSize + 4
+const version, recordSize = 1, 1 + 4 + federation.RequestSize + 8 + 4
 
 // A file is a row of slots of one size, so a torn record costs no other. A slot is used again once the
 // log has its join, so the file is only as large as the most joins that the book has held at once.
@@ -34,6 +33,7 @@ type file struct {
 
 	writing, next *batch // each is nil if there is none
 	failing       bool
+	failed        func() // is called after each write that has
 }
 
 // A batch is the records that share a sync.
@@ -43,27 +43,27 @@ type batch struct {
 	stop    func() // the timer that ends their wait
 }
 
-func (f *file) encode(w ballotbox.Waiter) []byte {
-	b := w.Request.Append(wire.AppendU32([]byte{version}, int(w.Lanes)))
+func (f *file) encode(w record) []byte {
+	b := appendRecord(append(make([]byte, 0, recordSize), version), w)
 	return wire.AppendU32(b, int(crc32.Update(f.seed, crc32.IEEETable, b)>>1))
 }
 
-func (f *file) parse(record []byte) (w ballotbox.Waiter, isSound bool) {
-	r := wire.NewReader(record)
+func (f *file) parse(stored []byte) (w record, isSound bool) {
+	r := wire.NewReader(stored)
 	r.Version(version)
-	w = ballotbox.Waiter{Lanes: federation.Lanes(r.U32()), Request: federation.ReadRequest(r)}
-	return w, r.Err() == nil && bytes.Equal(f.encode(w), record)
+	w = readRecord(r)
+	return w, r.Err() == nil && bytes.Equal(f.encode(w), stored)
 }
 
 // read passes on each sound record.
-func (f *file) read(found func(slot int, w ballotbox.Waiter)) error {
+func (f *file) read(found func(slot int, w record)) error {
 	size, err := f.disk.Size()
 	if err != nil || size == 0 {
 		return err
 	}
 	b, err := io.ReadAll(io.NewSectionReader(f.disk, 0, size))
-	for record := range slices.Chunk(b, recordSize) {
-		if w, isSound := f.parse(record); isSound {
+	for stored := range slices.Chunk(b, recordSize) {
+		if w, isSound := f.parse(stored); isSound {
 			found(f.slots, w)
 		} else {
 			f.release(f.slots)
@@ -74,7 +74,7 @@ func (f *file) read(found func(slot int, w ballotbox.Waiter)) error {
 }
 
 // add queues a record for the next write.
-func (f *file) add(w ballotbox.Waiter) (slot int) {
+func (f *file) add(w record) (slot int) {
 	if last := len(f.free) - 1; last >= 0 {
 		slot, f.free = f.free[last], f.free[:last]
 	} else {
@@ -123,9 +123,11 @@ func (f *file) write() {
 	var err error
 	f.host.Work(func() { err = f.put(b.records) }, func() {
 		if err != nil && !f.failing && !errors.Is(err, os.ErrClosed) {
-			f.host.Log().Warn("cannot write down the joins that this door has seen", "error", err)
+			f.host.Log().Warn("cannot write joins to the guestbook", "error", err)
 		}
-		f.writing, f.failing = nil, err != nil
+		if f.writing, f.failing = nil, err != nil; f.failing {
+			f.failed()
+		}
 		f.write()
 		if len(b.waiting) > 0 {
 			b.stop()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/internal/base/must"
@@ -12,17 +13,17 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 )
 
-func waiter(lanes federation.Lanes) ballotbox.Waiter {
-	return ballotbox.Waiter{Lanes: lanes, Request: federation.Request{Lanes: lanes}}
+func waiter(lanes federation.Lanes) record {
+	return record{ballotbox.Waiter{Lanes: lanes, Request: federation.Request{Lanes: lanes}}, time.UnixMilli(1)}
 }
 
 func TestADamagedRecordCostsNoOther(t *testing.T) {
 	disk := must.Get(disklog.Dir(t.TempDir()).Open(File))
 	t.Cleanup(func() { _ = disk.Close() })
-	read := func(seed uint32, content []byte) map[int]ballotbox.Waiter {
+	read := func(seed uint32, content []byte) map[int]record {
 		must.Get(disk.WriteAt(content, 0))
-		found := map[int]ballotbox.Waiter{}
-		if err := (&file{disk: disk, seed: seed}).read(func(slot int, w ballotbox.Waiter) { found[slot] = w }); err != nil {
+		found := map[int]record{}
+		if err := (&file{disk: disk, seed: seed}).read(func(slot int, w record) { found[slot] = w }); err != nil {
 			t.Fatal(err)
 		}
 		return found
@@ -32,7 +33,7 @@ func TestADamagedRecordCostsNoOther(t *testing.T) {
 	for at := recordSize; at < 2*recordSize; at++ {
 		damaged := slices.Clone(whole)
 		damaged[at] ^= 1
-		if got := read(1, damaged); !maps.Equal(got, map[int]ballotbox.Waiter{0: waiter(1), 2: waiter(4)}) {
+		if got := read(1, damaged); !maps.Equal(got, map[int]record{0: waiter(1), 2: waiter(4)}) {
 			t.Errorf("with byte %d damaged, the file has %v", at, got)
 		}
 	}

@@ -1,16 +1,23 @@
-// Package guestbook keeps the joins that a replica has seen and that its office's log still lacks.
+// Package guestbook keeps the joins that an office's log lacks.
 //
-// A seal lists the voters who asked in time and were not served, and takes them from the log. A leader
-// logs each join as it gets it, but it may fail first, or lie. So each replica also writes down the joins
-// of its own door, before the voter gets a ticket, and hands them in until the log has them. The
-// followers replace a leader that will not log them. Everything here runs in host turns.
+// A seal lists the voters who asked in time and were not served. Nearly all are served within moments, so
+// an entry for each join would be wasted. Instead each replica has a file of joins, its book, and one rule holds
+// at all times: a join is in the log, or in the books of a majority. A close counts only if it takes in the
+// books of a majority too, so the two majorities share a replica. Everything here runs in host turns.
 //
-// A join is *missing* once its replica has applied all the entries that were waiting when it looked,
-// and the log still lacks it. Only missing joins are handed in. A log that is merely slow therefore
-// causes no more messages, and no complaint.
+// A join takes these steps, and is forgotten as soon as the log has its voter's ballot or request:
+//
+//  1. Its door writes it down, before the voter gets a ticket.
+//  2. The leader writes it down, and sends it to as many followers as a majority still needs.
+//  3. If the voter still waits after lookEvery, the leader logs it, together with all others who do.
+//  4. If the leader has not, the join is *missing*, and a follower hands it to all replicas. A log that is
+//     merely slow has no missing joins, since the follower first applies the entries that were waiting.
+//
+// A new leader is handed all joins at once. close.go has the rule for the close.
 package guestbook
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -25,21 +32,30 @@ import (
 )
 
 const (
-	// lookEvery is how long a join waits before the book looks for it in the log, and then between the looks.
+	// lookEvery is how long a join waits before the leader logs it, and the time between a book's looks at its joins.
 	lookEvery = timing.QueuedEvery
-	// mostAtOnce bounds the joins of one note, whose signatures the receiver checks in one turn.
-	mostAtOnce = 512
-	// mostParcels bounds the notes of added doors that wait for the log.
-	mostParcels = 256
+	// overdue is how long it waits before a follower expects it in the log.
+	overdue = 2*lookEvery + timing.Tick
 )
 
 // A Log is what a Book needs of its replica.
 type Log interface {
+	Propose(entry []byte) error
 	ProposeUnhurried(entry []byte) error
 	// Progress returns the index of the last entry that the replica has applied, and of the last that it has.
 	Progress() (applied, last uint64)
-	// Unseat ends the leader's term.
-	Unseat()
+	// Liveliest returns the office's other replicas. Those come first that are most likely to be working.
+	Liveliest() []int
+	// IsEarly reports whether a time has yet to come, by clocks that the leader cannot set.
+	IsEarly(leader int, due time.Time) bool
+}
+
+// A Line is what a Book needs of the leader's line of voters.
+type Line interface {
+	// Shut returns the lanes whose doors are shut.
+	Shut() federation.Lanes
+	// Recall says that the book has got more joins from before this term.
+	Recall()
 }
 
 // Config is what a Book works with.
@@ -52,8 +68,8 @@ type Config struct {
 	Outbox *door.Outbox
 	// Clock returns the office's time.
 	Clock func() time.Time
-	// Shut returns the lanes whose doors are shut. It is called only while this replica leads.
-	Shut func() federation.Lanes
+	// Line is called only while this replica leads.
+	Line func() Line
 }
 
 // A Book is one replica's record of joins.
@@ -62,30 +78,28 @@ type Book struct {
 	file   *file
 	office *federation.Office
 
-	joins   []*join                  // oldest first
-	lanes   map[int]federation.Lanes // all those of a voter's joins, by place on the roll
-	parcels []parcel                 // oldest first
+	joins   []*join         // oldest first
+	byVoter map[int][]*join // the same, by place on the roll
 	lookAt  time.Duration
 	stop    func() // nil unless a look is due
 
-	leader     int
-	term       uint64
-	complaints map[int]time.Duration // when each replica last complained of this leader
+	leader   int
+	term     uint64
+	followed time.Duration // since when
+	closings [federation.MaxLanes]*closing
 }
 
 type join struct {
-	ballotbox.Waiter
+	record
 	voter, slot int
-	dueAt       time.Duration // of the next look for it
-	isMarked    bool          // that look has begun
-	mark        uint64        // the end of the log at that time
-	ignored     int           // how often this leader has been handed it while it could not refuse it
-}
+	isChecked   bool             // its signature has been. That is put off, since most joins are never needed
+	met         federation.Lanes // in which this leader's line has taken it
+	isInherited bool             // it came before this leader
+	isShared    bool             // the followers have been sent it
 
-// A parcel is a note from a [Courier]. Its joins are missing only if the log lacks them once it has been applied up to the mark.
-type parcel struct {
-	joins []ballotbox.Waiter
-	mark  uint64
+	dueAt    time.Duration // of the next look for it
+	isMarked bool          // that look has begun
+	mark     uint64        // the end of the log at that time
 }
 
 // Open reads the book on a disk.
@@ -97,15 +111,16 @@ func Open(config Config, disk disklog.Disk) (*Book, error) {
 	m := config.Signer.Manifest()
 	b := &Book{
 		Config: config, file: &file{host: config.Host, disk: opened, seed: crc32.ChecksumIEEE(m.Hash[:])}, office: &m.Offices[config.Signer.ID().Office],
-		lanes: map[int]federation.Lanes{}, leader: replica.NoLeader, complaints: map[int]time.Duration{},
+		byVoter: map[int][]*join{}, leader: replica.NoLeader,
 	}
-	err = b.file.read(func(slot int, w ballotbox.Waiter) {
-		if voter, onRoll := b.Roll.Index(w.Request.Credential); onRoll {
-			b.keep(&join{Waiter: w, voter: voter, slot: slot}) // the log has yet to be replayed, so it cannot say which are needed
+	b.file.failed = b.hurry // so that the log or the other books have what this one cannot keep
+	err = b.file.read(func(slot int, r record) {
+		if voter, onRoll := b.Roll.Index(r.Request.Credential); onRoll {
+			b.hold(&join{record: r, voter: voter, slot: slot}) // the log has yet to be replayed, so it cannot say which are needed
 		}
 	})
 	if err != nil {
-		config.Host.Log().Warn("cannot read all the joins that this door has seen", "error", err)
+		config.Host.Log().Warn("cannot read all the joins in the guestbook", "error", err)
 	}
 	return b, nil
 }
@@ -113,39 +128,125 @@ func Open(config Config, disk disklog.Disk) (*Book, error) {
 // Close closes the file.
 func (b *Book) Close() error { return b.file.disk.Close() }
 
-// Enter implements door.Book. It writes a genuine join down, unless the book or the log has as much.
+func (b *Book) leads() bool { return b.leader == b.Signer.ID().Replica }
+
+// Enter implements door.Book.
 func (b *Book) Enter(w ballotbox.Waiter, kept func()) {
-	b.add(&join{Waiter: w, dueAt: b.Host.Now() + lookEvery})
+	if j := b.add(record{w, b.Clock()}); j != nil {
+		j.isChecked = true
+		b.share([]*join{j})
+	}
 	b.file.afterSync(kept)
 	b.file.write()
 }
 
-func (b *Book) add(j *join) {
-	if j.voter, j.Lanes = b.news(j.Waiter); j.Lanes != 0 {
-		j.slot = b.file.add(j.Waiter)
-		b.keep(j)
-		b.lookIn(max(j.dueAt-b.Host.Now(), 0))
+// Keep writes down joins that the leader's line has taken, and has a majority of the books do so.
+// Their door, which may be none, has written them down already.
+func (b *Book) Keep(some []ballotbox.Waiter, door int) {
+	records := make([]record, len(some))
+	for i, w := range some {
+		records[i] = record{w, b.Clock()}
+		b.add(records[i])
+		voter, _ := b.Roll.Index(w.Request.Credential)
+		for _, j := range b.byVoter[voter] {
+			j.met |= w.Lanes
+		}
+	}
+	b.file.write()
+	others, needed := b.Log.Liveliest(), b.office.Majority()-1
+	if i := slices.Index(others, door); i >= 0 {
+		others, needed = slices.Delete(others, i, i+1), needed-1
+	}
+	send(b.Outbox, records, others[:needed]...)
+}
+
+// Note takes a note of one of the kinds that are [door.Kind.ForBook].
+func (b *Book) Note(term uint64, from int, note door.Note) {
+	switch {
+	case note.Kind == door.Unlogged:
+		b.take(parseRecords(note.Body))
+	case term != b.term:
+	case note.Kind == door.Closing && from == b.leader:
+		b.second(note.Body)
+	case note.Kind == door.Seconded:
+		b.takeSecond(from, note.Body)
 	}
 }
 
-func (b *Book) keep(j *join) {
-	b.joins = append(b.joins, j)
-	b.lanes[j.voter] |= j.Lanes
+// take writes down the joins that another server has sent.
+func (b *Book) take(some []record) {
+	isInherited := false
+	for _, r := range some {
+		if j := b.add(r); j != nil && j.isInherited {
+			isInherited = true
+		}
+	}
+	b.file.write()
+	if isInherited && b.leads() {
+		b.Line().Recall()
+	}
 }
 
-// news returns the open lanes of a join in which neither the book nor the log has its voter.
-func (b *Book) news(w ballotbox.Waiter) (voter int, lanes federation.Lanes) {
-	voter, onRoll := b.Roll.Index(w.Request.Credential)
+// add queues a join for the next write, and returns it. It returns nil if the book or the log has as much.
+func (b *Book) add(r record) *join {
+	voter, onRoll := b.Roll.Index(r.Request.Credential)
 	if !onRoll {
-		return 0, 0
+		return nil
 	}
-	w.Lanes &= b.Box.Clock().Opened &^ b.lanes[voter]
-	return voter, b.Box.Unlogged(voter, w)
+	for _, held := range b.byVoter[voter] {
+		if held.Lanes&r.Lanes == 0 {
+			continue
+		}
+		if held.Request != r.Request {
+			b.check([]*join{held}) // a forged join must not stand for a genuine one
+		}
+		if r.Lanes &^= held.Lanes; r.came.After(held.came) {
+			held.came = r.came
+		}
+	}
+	if r.Lanes = b.Box.Unlogged(voter, r.Waiter); r.Lanes == 0 {
+		return nil
+	}
+	now, age := b.Host.Now(), max(b.Clock().Sub(r.came), 0)
+	j := &join{record: r, voter: voter, slot: b.file.add(r), isInherited: age > now-b.followed, isMarked: b.leads()}
+	wait := overdue
+	if b.leads() && j.isInherited {
+		wait = 0
+	} else if b.leads() {
+		wait = max(lookEvery-age, 0)
+	}
+	j.dueAt = now + wait
+	b.hold(j)
+	b.lookIn(min(wait, lookEvery))
+	return j
 }
 
-func (b *Book) isOld(w ballotbox.Waiter) bool {
-	_, lanes := b.news(w)
-	return lanes == 0
+func (b *Book) hold(j *join) {
+	b.joins, b.byVoter[j.voter] = append(b.joins, j), append(b.byVoter[j.voter], j)
+}
+
+// check takes all lanes from those of some joins that their credentials have not signed.
+func (b *Book) check(joins []*join) {
+	joins = slices.DeleteFunc(slices.Clone(joins), func(j *join) bool { return j.isChecked })
+	if len(joins) == 0 {
+		return
+	}
+	genuine := b.Box.Genuine(waitersOf(joins))
+	for _, j := range joins {
+		if j.isChecked = true; len(genuine) > 0 && genuine[0] == j.Waiter {
+			genuine = genuine[1:]
+		} else {
+			j.Lanes = 0
+		}
+	}
+}
+
+func waitersOf(joins []*join) []ballotbox.Waiter {
+	some := make([]ballotbox.Waiter, len(joins))
+	for i, j := range joins {
+		some[i] = j.Waiter
+	}
+	return some
 }
 
 // Follow names the leader, which is none while the replica is catching up. A new one gets all joins at once.
@@ -153,45 +254,29 @@ func (b *Book) Follow(leader int, term uint64) {
 	if leader == b.leader && term == b.term {
 		return
 	}
-	b.leader, b.term = leader, term
-	clear(b.complaints)
+	b.leader, b.term, b.followed = leader, term, b.Host.Now()
+	clear(b.closings[:])
 	for _, j := range b.joins {
-		j.dueAt, j.isMarked, j.mark, j.ignored = 0, true, 0, 0
+		j.met, j.isInherited = 0, true
 	}
-	for i := range b.parcels {
-		b.parcels[i].mark = 0
-	}
-	if len(b.joins)+len(b.parcels) > 0 {
-		b.lookIn(0)
+	b.hurry()
+}
+
+// LinkDown says that the link to another replica has broken. That one's book may be gone, so the leader logs all joins.
+func (b *Book) LinkDown() {
+	if b.leads() {
+		b.hurry()
 	}
 }
 
-// Note takes a door.Unlogged or a door.Complaint.
-func (b *Book) Note(term uint64, from int, note door.Note) {
-	isReplica := from < len(b.office.Replicas)
-	if note.Kind == door.Complaint {
-		if isReplica && term == b.term {
-			b.complaints[from] = b.Host.Now()
-		}
-		return
+// hurry has all joins count as missing at once.
+func (b *Book) hurry() {
+	for _, j := range b.joins {
+		j.dueAt, j.isMarked, j.mark = 0, true, 0
 	}
-	some := ballotbox.ParseWaiters(note.Body)
-	some = some[:min(len(some), mostAtOnce)]
-	if isReplica {
-		b.takeMissing(some)
-	} else if some = slices.DeleteFunc(some, b.isOld); len(some) > 0 && len(b.parcels) < mostParcels {
-		_, last := b.Log.Progress()
-		b.parcels = append(b.parcels, parcel{slices.Clone(some), last})
+	if len(b.joins) > 0 {
 		b.lookIn(0)
 	}
-}
-
-// takeMissing enters joins that another server has checked. That one may lie, so the signatures are checked again.
-func (b *Book) takeMissing(some []ballotbox.Waiter) {
-	for _, w := range b.Box.Genuine(slices.DeleteFunc(some, b.isOld)) {
-		b.add(&join{Waiter: w, isMarked: true})
-	}
-	b.file.write()
 }
 
 func (b *Book) lookIn(wait time.Duration) {
@@ -211,40 +296,39 @@ func (b *Book) look() {
 		return
 	}
 	b.forgetLogged()
-	applied, last := b.Log.Progress()
-	for ; len(b.parcels) > 0 && b.parcels[0].mark <= applied; b.parcels = b.parcels[1:] {
-		b.takeMissing(b.parcels[0].joins)
-	}
-	missing := b.missing(applied, last)
-	switch {
-	case len(missing) == 0:
-	case b.leader == b.Signer.ID().Replica:
-		b.propose(missing)
-	default:
-		b.handIn(missing)
-	}
+	missing := b.missing()
 	if len(missing) == mostAtOnce {
 		b.lookIn(timing.Slack)
-	} else if len(b.joins)+len(b.parcels) > 0 {
+	} else if len(b.joins) > 0 {
 		b.lookIn(lookEvery)
+	}
+	// What the line has taken is logged unchecked, since the line checks as much as is needed and a close checks all.
+	b.check(slices.DeleteFunc(slices.Clone(missing), func(j *join) bool { return j.Lanes&^j.met == 0 }))
+	if missing = slices.DeleteFunc(missing, func(j *join) bool { return j.Lanes == 0 }); b.leads() {
+		b.propose(missing)
+	} else {
+		b.handIn(missing, b.Log.Liveliest())
+		b.share(b.joins)
 	}
 }
 
 func (b *Book) forgetLogged() {
-	clear(b.lanes)
 	b.joins = slices.DeleteFunc(b.joins, func(j *join) bool {
-		if j.Lanes = b.Box.Unlogged(j.voter, j.Waiter); j.Lanes == 0 {
-			b.file.release(j.slot)
-			return true
+		if j.Lanes = b.Box.Unlogged(j.voter, j.Waiter); j.Lanes != 0 {
+			return false
 		}
-		b.lanes[j.voter] |= j.Lanes
-		return false
+		b.file.release(j.slot)
+		if b.byVoter[j.voter] = slices.DeleteFunc(b.byVoter[j.voter], func(held *join) bool { return held == j }); len(b.byVoter[j.voter]) == 0 {
+			delete(b.byVoter, j.voter)
+		}
+		return true
 	})
 }
 
 // missing returns as many such joins as a note holds, and sets the time of the next look for each.
-func (b *Book) missing(applied, last uint64) (missing []*join) {
+func (b *Book) missing() (missing []*join) {
 	now := b.Host.Now()
+	applied, last := b.Log.Progress()
 	for _, j := range b.joins {
 		if j.dueAt > now {
 			continue
@@ -259,28 +343,38 @@ func (b *Book) missing(applied, last uint64) (missing []*join) {
 	return missing
 }
 
-// propose logs missing joins. It leaves out the lanes whose doors are shut, or one lying server could still let a latecomer in.
-// If the log is busy or the doors open again, a later look proposes them.
+func (b *Book) handIn(joins []*join, to []int) {
+	records := make([]record, len(joins))
+	for i, j := range joins {
+		records[i], j.isShared = j.record, true
+	}
+	send(b.Outbox, records, to...)
+}
+
+// propose logs missing joins. Once the doors are shut it logs only those that the line has taken, or one lying
+// server could still let a latecomer in. If the log is busy or the doors open again, a later look proposes them.
 func (b *Book) propose(joins []*join) {
 	var some []ballotbox.Waiter
-	shut := b.Shut()
+	propose := b.Log.ProposeUnhurried
 	for _, j := range joins {
-		if lanes := j.Lanes &^ shut; lanes != 0 {
+		if lanes := j.Lanes &^ (b.Line().Shut() &^ j.met); lanes != 0 {
 			some = append(some, ballotbox.Waiter{Lanes: lanes, Request: j.Request})
+		}
+		if j.isInherited {
+			propose = b.Log.Propose // the line must learn of that voter before the doors shut
 		}
 	}
 	if len(some) > 0 {
-		_ = b.Log.ProposeUnhurried(ballotbox.WaitersEntry(some))
+		_ = propose(ballotbox.WaitersEntry(some))
 	}
 }
 
-// Requests returns those that the book has for a lane, by place on the roll. A close lists them, even if they came too late to be logged.
-func (b *Book) Requests(lane int) map[int]federation.Request {
-	requests := map[int]federation.Request{}
-	for _, j := range b.joins {
-		if j.Lanes.Has(lane) {
-			requests[j.voter] = j.Request
-		}
+// JoinedBetween returns the places on the roll of those in the book who came in some span of the office's time, latest first.
+func (b *Book) JoinedBetween(from, to time.Time) (places []int) {
+	joins := slices.DeleteFunc(slices.Clone(b.joins), func(j *join) bool { return j.Lanes == 0 || j.came.Before(from) || j.came.After(to) })
+	slices.SortFunc(joins, func(a, b *join) int { return cmp.Or(b.came.Compare(a.came), a.voter-b.voter) })
+	for _, j := range joins {
+		places = append(places, j.voter)
 	}
-	return requests
+	return places
 }

@@ -2,6 +2,7 @@ package guestbook
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
+	"referendum/wire"
 )
 
 // A desk is the book of replica 0, with a host and a log that a test controls.
@@ -28,29 +30,32 @@ type desk struct {
 	shut          federation.Lanes
 	applied, last uint64
 	proposed      [][]byte
-	unseatings    int
+	isEarly       bool
 }
 
 func (d *desk) Now() time.Duration                         { return d.clock.Now() }
+func (d *desk) Wall() time.Time                            { return d.clock.Wall() }
 func (d *desk) After(wait time.Duration, fn func()) func() { return d.clock.After(wait, fn) }
 func (d *desk) Work(work, done func())                     { d.After(0, func() { work(); done() }) }
 func (d *desk) Log() *slog.Logger                          { return slog.New(slog.DiscardHandler) }
 func (d *desk) Progress() (applied, last uint64)           { return d.applied, d.last }
-func (d *desk) Unseat()                                    { d.unseatings++ }
+func (d *desk) Liveliest() []int                           { return []int{2, 1} }
+func (d *desk) IsEarly(int, time.Time) bool                { return d.isEarly }
+func (d *desk) Shut() federation.Lanes                     { return d.shut }
+func (d *desk) Recall()                                    {}
+func (d *desk) Propose(entry []byte) error                 { return d.ProposeUnhurried(entry) }
 
 func (d *desk) ProposeUnhurried(entry []byte) error {
 	d.proposed, d.last = append(d.proposed, entry), d.last+1
 	return nil
 }
 
-func newDesk(t *testing.T, version, leader int, now time.Time) *desk {
-	spec := federationtest.Flat(60, 40)
-	spec.Version = version
-	f := federationtest.New(spec)
-	d := &desk{T: t, clock: world.New(1, now), town: f}
+func newDesk(t *testing.T, leader int) *desk {
+	f := federationtest.New(federationtest.Flat(60, 40))
+	d := &desk{T: t, clock: world.New(1, federationtest.Opens), town: f}
 	d.book = must.Get(Open(Config{
 		Host: d, Signer: f.Signer(0, 0), Roll: f.Rolls[0], Box: ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway),
-		Log: d, Outbox: &door.Outbox{}, Clock: d.clock.Wall, Shut: func() federation.Lanes { return d.shut },
+		Log: d, Outbox: &door.Outbox{}, Clock: d.clock.Wall, Line: func() Line { return d },
 	}, disklog.Dir(t.TempDir())))
 	t.Cleanup(func() { _ = d.book.Close() })
 	d.apply(ballotbox.ClockEntry(ballotbox.Clock{Opened: 1}))
@@ -71,7 +76,7 @@ func (d *desk) join(voter int) ballotbox.Waiter {
 
 // Replica 3 is an added door.
 func (d *desk) handIn(from int, w ballotbox.Waiter) {
-	d.book.Note(1, from, door.Note{Kind: door.Unlogged, Body: ballotbox.WaitersEntry([]ballotbox.Waiter{w})})
+	d.book.Note(1, from, door.Note{Kind: door.Unlogged, Body: wire.AppendList(nil, []record{{w, d.clock.Wall()}}, appendRecord)})
 }
 
 // expectProposed lets a minute pass, by the end of which the book must have proposed so many entries in all.
@@ -83,7 +88,7 @@ func (d *desk) expectProposed(want int, when string) {
 }
 
 func TestALeaderProposesAJoinUntilTheLogHasIt(t *testing.T) {
-	d := newDesk(t, 0, 0, federationtest.Opens)
+	d := newDesk(t, 0)
 	d.handIn(1, d.join(0))
 	d.expectProposed(1, "while the first waits")
 	d.applied = d.last
@@ -96,7 +101,7 @@ func TestALeaderProposesAJoinUntilTheLogHasIt(t *testing.T) {
 
 func TestNoServerCanHaveAForgedJoinLoggedOrAnyAfterTheDoorsHaveShut(t *testing.T) {
 	for _, from := range []int{1, 3} {
-		d := newDesk(t, 0, 0, federationtest.Opens)
+		d := newDesk(t, 0)
 		forged := d.join(0)
 		forged.Request.Rest[0]++
 		d.handIn(from, forged)
@@ -109,41 +114,123 @@ func TestNoServerCanHaveAForgedJoinLoggedOrAnyAfterTheDoorsHaveShut(t *testing.T
 	}
 }
 
-func TestASlowLogCausesNoWork(t *testing.T) {
-	d := newDesk(t, 0, 1, federationtest.Opens)
+func TestTheLeaderLogsWhomItsLineHasMetAfterTheDoorsHaveShutToo(t *testing.T) {
+	d := newDesk(t, 0)
+	d.book.Keep([]ballotbox.Waiter{d.join(0)}, 1)
+	d.shut = 1
+	d.expectProposed(1, "while the doors are shut")
+}
+
+func TestTheLeaderLogsAllJoinsAtOnceWhenALinkBreaks(t *testing.T) {
+	d := newDesk(t, 0)
+	d.book.Keep([]ballotbox.Waiter{d.join(0)}, 1)
+	d.book.LinkDown()
+	if d.clock.Run(time.Millisecond); len(d.proposed) != 1 {
+		t.Errorf("there are %d entries", len(d.proposed))
+	}
+}
+
+func TestASlowLogCausesNoMessages(t *testing.T) {
+	d := newDesk(t, 1)
 	d.last++
 	d.book.Enter(d.join(0), func() {})
 	d.handIn(3, d.join(1))
-	if d.clock.Run(time.Minute); len(d.book.Outbox.Take(1)) > 0 || len(d.book.joins) != 1 {
-		t.Errorf("while an entry waits, the book sends notes or takes in an added door's joins")
+	if d.clock.Run(time.Minute); len(d.book.Outbox.Take(1)) > 0 {
+		t.Errorf("while an entry waits, the book sends notes")
 	}
 	d.applied++
-	if d.clock.Run(lookEvery); len(d.book.Outbox.Take(1)) == 0 || len(d.book.joins) != 2 {
+	d.clock.Run(lookEvery)
+	if notes := d.book.Outbox.Take(1); len(notes) != 1 || len(parseRecords(notes[0].Body)) != 2 {
 		t.Errorf("the entry had neither join, and they are not both handed in")
 	}
 }
 
-func TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes(t *testing.T) {
-	const opens, latest = 0, federation.LineageVersion
-	closes := federationtest.Closes.Sub(federationtest.Opens)
+func TestAForgedJoinDoesNotStandForAGenuineOne(t *testing.T) {
+	d := newDesk(t, 1)
+	genuine := d.join(0)
+	forged := genuine
+	forged.Request.Rest[0]++
+	for _, w := range []ballotbox.Waiter{forged, genuine, forged} {
+		d.handIn(1, w)
+	}
+	if got := d.book.Requests(0); !slices.Equal(got, []federation.Request{genuine.Request}) {
+		t.Errorf("the book has %d requests, or not the genuine one", len(got))
+	}
+}
+
+func TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly(t *testing.T) {
 	for name, c := range map[string]struct {
-		version, seconder int
-		at                time.Duration
-		want              bool
+		from          int
+		term          uint64
+		isEarly, want bool
 	}{
-		"both followers complain":   {latest, 2, opens, true},
-		"an added door seconds one": {latest, 3, opens, false},
-		"the doors may have shut":   {latest, 2, closes - patience*lookEvery, false},
-		"under manifest 5":          {latest - 1, 2, opens, false},
+		"its leader's":      {1, 1, false, true},
+		"another replica's": {2, 1, false, false},
+		"for a later term":  {1, 2, false, false},
+		"before it is due":  {1, 1, true, false},
 	} {
-		d := newDesk(t, c.version, 1, federationtest.Opens.Add(c.at))
-		d.book.Enter(d.join(0), func() {})
-		for range 60 {
-			d.book.Note(1, c.seconder, door.Note{Kind: door.Complaint})
-			d.clock.Run(time.Second)
-		}
-		if d.unseatings > 0 != c.want {
-			t.Errorf("%s: the leader was unseated %d times", name, d.unseatings)
+		d := newDesk(t, 1)
+		d.isEarly = c.isEarly
+		d.book.Note(1, c.from, door.Note{Kind: door.Closing, Body: ballotbox.Motion{Term: c.term, Closes: federationtest.Closes}.Append(nil)})
+		if got := len(d.book.Outbox.Take(1)) > 0; got != c.want {
+			t.Errorf("%s: it is seconded: %v", name, got)
 		}
 	}
+}
+
+// second has a follower second the leader's close of lane 0.
+func (d *desk) second(from int, motion ballotbox.Motion, requests ...federation.Request) {
+	d.book.Note(1, from, door.Note{Kind: door.Seconded, Body: ballotbox.AppendSecond([]byte{0}, motion.Second(d.town.Signer(0, from), requests))})
+}
+
+func TestALeaderPursuesACloseUntilItHasTakenEffect(t *testing.T) {
+	d := newDesk(t, 0)
+	c := &ballotbox.Close{Closes: federationtest.Closes, At: federationtest.Closes}
+	d.book.Propose(c)
+	d.second(1, c.Motion(2))
+	d.expectProposed(0, "with a second for another term")
+	if asked := len(d.book.Outbox.Take(1)); asked < 2 {
+		t.Errorf("it has asked %d times", asked)
+	}
+	d.second(1, c.Motion(1))
+	d.expectProposed(1, "with a true second")
+	d.applied = d.last
+	d.clock.Run(time.Second)
+	unserved := d.join(0).Request
+	forged := d.join(1).Request
+	forged.Rest[0]++
+	d.second(2, c.Motion(1), unserved, forged)
+	d.expectProposed(2, "after the first has had no effect")
+
+	box := d.book.Box
+	if box.Judge(replica.Entry{Term: 2, Data: d.proposed[1]}) != nil {
+		t.Error("the seconds count in a later term")
+	}
+	d.apply(d.proposed[1])
+	listed := func(q federation.Request) bool {
+		voter, _ := d.book.Roll.Index(q.Credential)
+		return box.Listed(voter) != 0
+	}
+	if box.Closed() != 1 || !listed(unserved) || listed(forged) {
+		t.Errorf("lanes %b are closed, and the genuine and the forged request are listed: %v, %v", box.Closed(), listed(unserved), listed(forged))
+	}
+	if !ballotbox.Due(d.proposed[1]).Equal(c.Closes) {
+		t.Error("the close is not due at its closing time")
+	}
+	d.applied = d.last
+	d.expectProposed(2, "once the lane is closed")
+}
+
+func FuzzNotes(f *testing.F) {
+	f.Add(byte(door.Unlogged), true, wire.AppendList(nil, []record{{}}, appendRecord))
+	f.Add(byte(door.Closing), false, ballotbox.Motion{Term: 1}.Append(nil))
+	f.Add(byte(door.Seconded), true, ballotbox.AppendSecond([]byte{0}, ballotbox.Second{ReplicaSignature: federation.ReplicaSignature{Replica: 1}}))
+	f.Fuzz(func(t *testing.T, kind byte, leads bool, body []byte) {
+		d := newDesk(t, map[bool]int{true: 0, false: 1}[leads])
+		if leads {
+			d.book.Propose(&ballotbox.Close{Closes: federationtest.Closes})
+		}
+		d.book.Note(1, 1, door.Note{Kind: door.Kind(kind), Body: body})
+		d.expectProposed(0, "after a note that nobody has signed")
+	})
 }

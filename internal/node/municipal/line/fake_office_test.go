@@ -141,7 +141,7 @@ func (o *office) lead() {
 	o.runner = runs.New(runs.Config{Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Term: o.term})
 	o.line = line.New(line.Config{
 		Host: fakeHost{office: o}, Signer: o.Signer(0, 0), Roll: o.Rolls[0], Box: o.box, Log: o, Outbox: &o.outbox, Runs: o.runner,
-		Cosign: o,
+		Cosign: o, Book: fakeBook{o},
 	})
 	for _, r := range o.runs {
 		r.ended = true // or it is void now
@@ -236,6 +236,16 @@ func (o *office) Propose(entry []byte) error {
 
 // ProposeUnhurried implements line.Log.
 func (o *office) ProposeUnhurried(entry []byte) error { return o.Propose(entry) }
+
+// fakeBook stands for the guestbooks of a majority. It puts each group of joins in the log, where a story can count it.
+type fakeBook struct{ office *office }
+
+func (b fakeBook) Keep(some []ballotbox.Waiter, _ int) {
+	must.Do(b.office.Propose(ballotbox.WaitersEntry(some)))
+}
+func (b fakeBook) Propose(c *ballotbox.Close)       { must.Do(b.office.Propose(c.Entry())) }
+func (fakeBook) Requests(int) []federation.Request  { return nil }
+func (fakeBook) JoinedBetween(_, _ time.Time) []int { return nil }
 
 func (o *office) entry(data []byte) replica.Entry {
 	o.index++

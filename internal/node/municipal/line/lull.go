@@ -29,6 +29,7 @@ func (l *Line) noteLull(now time.Duration) {
 	}
 	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.From, l.evening.spoke)), open) == l.calledBy(l.timeOf(b.lull.From), open) {
 		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
+		b.askedAgain.SetInt64(0)
 	}
 }
 
@@ -62,9 +63,10 @@ func (l *Line) noteNewcomer(v *voter) {
 	l.judgeLull()
 }
 
-// noteAskingAgain takes that word from a voter who ends a lull by coming for an answer that she has missed. She is no newcomer to the line.
+// noteAskingAgain takes that word, once, from a voter who comes after a lull for an answer that she has missed. She is no newcomer to the line.
 func (l *Line) noteAskingAgain(v *voter) {
-	if l.blackout.lull.To == v.spoke && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed {
+	if b := &l.blackout; l.lullIsRecent() && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed && b.askedAgain.Bit(v.index) == 0 {
+		b.askedAgain.SetBit(&b.askedAgain, v.index, 1)
 		l.noteNewcomer(v)
 		v.weighed = true
 	}

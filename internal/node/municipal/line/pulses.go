@@ -34,25 +34,53 @@ func (l *Line) inherit() {
 	}
 	// The way from those voters may have failed soon after the last voter was heard. They may be owed a ballot, so it counts as being by last call.
 	fell := max(min(e.spoke-noticing, past(l.firstLastCall(open))), now-timing.MostBackOff)
-	miss := func(index int, how ending, company int) {
-		if index < l.Roll.Len() {
-			l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: company}, fell)
-		}
-	}
+	l.evening.inherited = inheritance{lastVoter: p.LastVoter, fell: fell}
 	for _, index := range p.Missed {
-		miss(index, stopped, len(p.Missed))
+		l.missInherited(index, stopped, len(p.Missed))
 	}
-	// A pulse is up to a second old. The next would have named those who have joined since, as voters with no ballot held.
-	expected := slices.Clone(p.Expected)
-	for _, index := range l.Box.JoinedSincePulse() {
-		if !slices.Contains(expected, index<<1) {
-			expected = append(expected, index<<1)
+	l.expectInherited(p.Expected)
+}
+
+// An inheritance is what a leader keeps of the last one's pulse.
+type inheritance struct {
+	lastVoter time.Time
+	fell      time.Duration // when the way from its voters may have failed
+	expected  []int         // the names of those who should come to this leader
+}
+
+func (l *Line) missInherited(index int, how ending, company int) {
+	if index < l.Roll.Len() {
+		l.miss(index, loss{ending: how, door: l.Signer.ID().Replica, company: company}, l.evening.inherited.fell)
+	}
+}
+
+// expectInherited counts as missing some voters whom the last pulse names, and those whom the guestbook has got since. A pulse is up to
+// a second old, and the next would have named them as voters with no ballot held. It has a last voter only near a last call.
+// Earlier in the day pulses are rare, so those who have joined since the last one may be long gone.
+func (l *Line) expectInherited(named []int) {
+	h := &l.evening.inherited
+	known := len(h.expected)
+	if h.expected = append(h.expected, named...); !h.lastVoter.IsZero() {
+		for _, index := range l.Book.JoinedBetween(h.lastVoter, l.timeOf(l.elected)) {
+			if len(h.expected) < 2*ballotbox.MaxMissed && !slices.Contains(h.expected, index<<1) {
+				h.expected = append(h.expected, index<<1)
+			}
 		}
 	}
-	for _, name := range expected {
+	for _, name := range h.expected[known:] {
 		if index := name &^ missedServed >> 1; index < l.Roll.Len() && l.isStillExpected(index, name) {
-			miss(index, unseen, len(expected))
+			if l.missInherited(index, unseen, len(h.expected)); l.seen.Bit(index) == 1 {
+				l.blackout.missing.noteThrough(index)
+			}
 		}
+	}
+}
+
+// Recall says that another replica has handed in joins from before this term. One that was down for long is too late for that.
+func (l *Line) Recall() {
+	if l.Host.Now() < l.elected+timing.Unheard {
+		l.expectInherited(nil)
+		l.stale = true
 	}
 }
 
@@ -145,7 +173,7 @@ func (l *Line) logPulse() {
 	}
 	propose := l.Log.Propose
 	if !isUrgent {
-		namesTheSame := slices.Equal(p.Expected, e.logged.Expected) && len(l.Box.JoinedSincePulse()) == 0
+		namesTheSame := slices.Equal(p.Expected, e.logged.Expected)
 		if slices.EqualFunc(p.Interruptions, e.logged.Interruptions, isSame) && namesTheSame && isNear(p.LastVoter, e.logged.LastVoter) {
 			return
 		}
