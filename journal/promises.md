@@ -129,3 +129,5 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | not yet |
 | `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | not yet |
 | `TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor`; `TestWhatAVoterCosts`; `TestTheBookOfABusyDoorStaysSmall`; the planted bug `a leader that logs no waiters` | One entry for a lone voter, in place of two; lower limits; records of 149 bytes; the lines as they now read | A join is no entry | not yet |
+| `replica.TestKeeperOnAThinLineHoldsUpNoEntry`; the case of two keepers in `TestKeeperThatHasLaggedCountsWhenAnotherFails` | `TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder`, with the same rate after the order; the same case, which no longer waits for its large entry first | Both demanded that an entry count at one keeper while the other only lags, which [can lose ballots](last-keeper.md) | not yet |
+| The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | not yet |

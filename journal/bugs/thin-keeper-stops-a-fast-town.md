@@ -13,3 +13,5 @@
 **Cost.** A town with two keepers has one copy while the other lags, as it has while that is down. With three or four keepers the second copy is never given up without an order, so a town whose only other keeper is thin still saves at its speed, and says so.
 
 **Tests.** `replica.TestKeeperOnAThinLineHoldsUpNoEntry`, which was expected to fail before, `TestKeeperThatHasLaggedCountsWhenAnotherFails`, which failed with the first fix, and `TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder`.
+
+**Since then.** A town with two keepers [waits for a late one again](../last-keeper.md), since one copy can lose ballots. It names that keeper, and takes an order for it.

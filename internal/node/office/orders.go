@@ -18,8 +18,12 @@ func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if order.LeaveOut != nil {
 		return n.leaveOut(order)
 	}
-	return n.order(order, order.Signers == n.id.Office || n.manifest.Version != federation.LodgingVersion) // a later one has stamps
+	return n.order(order, order.Signers == n.id.Office || !n.pollsForSigners())
 }
+
+// pollsForSigners reports whether an office must ask who another's officials now are. Under an
+// earlier manifest no official can be replaced, and under a later one an order carries a keeper's stamp.
+func (n *Node) pollsForSigners() bool { return n.manifest.Version == federation.LodgingVersion }
 
 // order proposes nothing unless this replica knows who the signers' officials now are.
 func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error) {

@@ -9,7 +9,7 @@ import (
 )
 
 // A keeper on a thin line answers every call, and still holds up the office. So one that
-// takes far longer over an entry than another office has counts as silent, until it keeps up again.
+// takes far longer over an entry than another office has is late, until it keeps up again. The status names it, and an order can leave it out.
 
 // arrears are the entries that a keeper has been sent and lacks, although a majority of some office has them.
 type arrears struct {

@@ -106,7 +106,7 @@ func (l *forger) hear(e world.Event) {
 		}
 		return
 	}
-	if kindWaiver := byte(14); e.Message == host.KindReplica && e.Body[1] == kindWaiver {
+	if isWaiver(e) {
 		l.waivers = []witness.SignedAck{{Replica: e.Machine.Replica, Signature: sig.Signature(e.Body[len(e.Body)-len(sig.Signature{}):])}}
 	}
 	m := raftMessage(e)

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/chain"
+	"referendum/internal/node/host"
 	"referendum/internal/node/witness"
 )
 
@@ -86,6 +87,25 @@ func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 	g.expectStall("referendum leave-out", 0)
 	g.leaveOut(g.witnesses[3], g.machines[:2]...)
 	g.expectService(time.Second)
+}
+
+// The officials' command has ended by the time that a waiver gets through.
+func TestLostWaiverStallsNoOrder(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.witnesses[3:]...)
+	g.propose(0, "b")
+	g.Drop = isWaiver
+	if done, err := g.order(g.witnesses[3], g.machines...); done || err != nil {
+		t.Fatalf("the order has had an effect without a waiver; error: %v", err)
+	}
+	g.Drop = nil
+	g.await("the commit", 2*time.Second, func() bool { return g.isCommitted("b") })
+}
+
+func isWaiver(e world.Event) bool {
+	const kindWaiver = 14
+	return e.Message == host.KindReplica && e.Body[1] == kindWaiver
 }
 
 // Either half of the four that are left would let a liar fork the log, so only the half with the parent will do.

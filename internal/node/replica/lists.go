@@ -48,9 +48,9 @@ func (r *Replica) keepsItsOfficeListed(s *panelist) bool {
 	return r.answersWithin(r.patience(timing.LeaveOutOffice))(s) && (!r.isLate(s) || !r.orders.offices.Has(s.office))
 }
 
-// silentKeepers returns the witnesses that have owed an answer or an entry for so long that their office may be spared.
+// silentKeepers returns the witnesses that have owed an answer for so long that their office may be spared.
 func (r *Replica) silentKeepers() smallset.Set {
-	return r.panel.all()&^r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice))) | r.panel.those(r.isLate)
+	return r.panel.all() &^ r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice)))
 }
 
 // isUpToDate is false while a keeper is being refilled. If it were taken back then, entries might have to wait for that.

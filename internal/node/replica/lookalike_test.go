@@ -162,6 +162,97 @@ func TestPowerCutBesideADeadKeeperLooksLikeARestoreToBeforeAnOrder(t *testing.T)
 	g.expectRebuild(10 * time.Second)
 }
 
+// A lastCopy is a way in which an office may save an entry at so few keepers that a later start hears just one of those.
+type lastCopy struct {
+	name        string
+	keepers     int
+	cutOff      []int // the keeper offices that get nothing
+	byOrder     bool
+	last        int   // the one that has the entry, and is heard at the start
+	darkAtStart []int // the others that have it
+}
+
+var lastCopies = []lastCopy{
+	{name: "one of two keepers is silent", keepers: 2, cutOff: []int{1}, last: 0},
+	{name: "an order for three of six", keepers: 6, cutOff: []int{3, 4, 5}, byOrder: true, last: 2, darkAtStart: []int{0, 1}},
+}
+
+func (g *group) keepersIn(offices ...int) (machines []*world.Machine) {
+	for _, office := range offices {
+		machines = append(machines, g.witnesses[3*office:][:3]...)
+	}
+	return machines
+}
+
+// play backs up the office and its last keeper, and may then save an entry. It ends with every machine off.
+func (c lastCopy) play(t *testing.T, saves bool) (_ *group, restoreOffice, restoreKeeper func()) {
+	g := newGroupIn(t, 1, newFederation(c.keepers, 3))
+	g.commit("a")
+	g.Run(time.Minute)
+	backUpForLater := func(machines []*world.Machine) func() {
+		backups := imagesOf(machines)
+		return func() {
+			for i, m := range machines {
+				m.Disk.Restore(backups[i])
+			}
+		}
+	}
+	restoreOffice, restoreKeeper = backUpForLater(g.machines), backUpForLater(g.keepersIn(c.last))
+	mend := g.sever(g.machines, g.keepersIn(c.cutOff...))
+	if saves {
+		if g.propose(0, "b"); c.byOrder {
+			g.leaveOut(g.keepersIn(c.cutOff...)[0], g.machines...)
+		}
+		g.commit("saved")
+	}
+	for _, m := range slices.Concat(g.machines, g.witnesses) {
+		m.Kill() // a backup has what is not synced too, and a power cut may spare all of that
+	}
+	mend()
+	return g, restoreOffice, restoreKeeper
+}
+
+func (c lastCopy) answering(g *group) []*world.Machine {
+	return slices.Concat(g.machines, g.keepersIn(c.last), g.keepersIn(c.cutOff...))
+}
+
+// The office must start after the power cut, so it starts after the restore too.
+func TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper(t *testing.T) {
+	for _, c := range lastCopies {
+		t.Run(c.name, func(t *testing.T) {
+			g, _, _ := c.play(t, false)
+			restored, restoreOffice, restoreKeeper := c.play(t, true)
+			restoreOffice()
+			restoreKeeper()
+			if !reflect.DeepEqual(imagesOf(c.answering(g)), imagesOf(c.answering(restored))) {
+				t.Error("the disks differ")
+			}
+			start(c.answering(g)...)
+			g.expectRebuild(10 * time.Second)
+		})
+	}
+}
+
+// The group checks that no replica is ready without the entry.
+func TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper(t *testing.T) {
+	for _, c := range lastCopies {
+		for _, isOffice := range []bool{true, false} {
+			t.Run(fmt.Sprint(c.name, ", the office: ", isOffice), func(t *testing.T) {
+				g, restoreOffice, restoreKeeper := c.play(t, true)
+				if isOffice {
+					restoreOffice()
+				} else {
+					restoreKeeper()
+				}
+				start(c.answering(g)...)
+				g.Run(20 * time.Second)
+				start(g.keepersIn(c.darkAtStart...)...)
+				g.expectRebuild(10 * time.Second)
+			})
+		}
+	}
+}
+
 // A keeper that has lost nothing so far may yet be restored. With one that missed the election, it then serves the replaced machines.
 func TestStartWaitsForAWholeKeeperOfficeThoughMajoritiesRanOn(t *testing.T) {
 	g := newGroup(t, 1, 3)

@@ -60,49 +60,6 @@ func TestFirstEntryWaitsOnlyForTheNearestKeeperOffice(t *testing.T) {
 	}
 }
 
-// One of two keeper offices is cut off, so only the other holds the last entry. That is restored as the office burns down.
-func TestOfficeNoticesWhatItHasLostTogetherWithARestoredKeeper(t *testing.T) {
-	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was \"saved\"")
-	g := newGroupIn(t, 1, twoWitnessOffices)
-	g.commit("a")
-	g.Run(15 * time.Second)
-	restoreKeeper, mend := backUp(g.witnesses[:3]...), g.sever(g.machines, g.witnesses[3:])
-	g.commit("saved")
-	wipe(g.machines...)
-	restoreKeeper()
-	mend()
-	g.expectStall("keepers", 0, 1, 2)
-}
-
-// The keeper that an order gave up is back, and has heard nothing since the backups. So all is as after a power cut.
-func TestRestoreIsNoticedBesideAKeeperThatAnOrderGaveUp(t *testing.T) {
-	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
-	restoreToBeforeAReturn(t, 3, "restored", false)
-}
-
-// Here that keeper was switched off, so no process is left from before the restore.
-func TestRestoreIsNoticedBesideAKeeperThatWasOffSinceTheBackups(t *testing.T) {
-	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
-	g, stopped := stopBesideADeadKeeper(t, true)
-	start(stopped...)
-	g.expectStall(awaitsReading, 0, 1, 2)
-}
-
-// An order has let an entry count at three of six keepers. One is restored with the office, two are dark, and the other three are back.
-func TestRestoreIsNoticedBesideThreeOfSixKeepersThatAnOrderGaveUp(t *testing.T) {
-	known.Bug(t, "office-and-keeper-lost-together", "had counted before it started|which was")
-	g, keepers := newGroupOfSix(t, 1)
-	g.Run(15 * time.Second)
-	restore, mend := backUp(slices.Concat(g.machines, keepers[2])...), g.sever(g.machines, slices.Concat(keepers[3:]...))
-	g.propose(0, "b")
-	g.leaveOut(keepers[3][0], g.machines...)
-	g.commit("saved")
-	cutPower(slices.Concat(g.machines, keepers[0], keepers[1])...)
-	mend()
-	restore()
-	g.expectStall(awaitsReading, 0, 1, 2)
-}
-
 // The leader says that keepers hold an entry which they never got. Then one follower is away, and the other is put back to before it.
 func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
 	l := newForger(t, 1, federations[3])

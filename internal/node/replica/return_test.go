@@ -17,14 +17,14 @@ import (
 func TestStartWaitsForAKeeperThatMayHaveBeenTakenBack(t *testing.T) {
 	for keepers := 2; keepers <= 4; keepers++ {
 		for _, how := range []string{"restored", "wiped"} {
-			t.Run(fmt.Sprint(keepers, " keepers, ", how), func(t *testing.T) { restoreToBeforeAReturn(t, keepers, how, how == "restored") })
+			t.Run(fmt.Sprint(keepers, " keepers, ", how), func(t *testing.T) { restoreToBeforeAReturn(t, keepers, how) })
 		}
 	}
 }
 
 // restoreToBeforeAReturn backs up the office and its last keeper while the first is left out. Any others are cut off, and given up by
 // order. The first comes back, and has the only copy that outlives the loss. It is silent then, and the others answer again.
-func restoreToBeforeAReturn(t *testing.T, keepers int, how string, othersHearMore bool) {
+func restoreToBeforeAReturn(t *testing.T, keepers int, how string) {
 	g := newGroupIn(t, 1, withTwoToFourKeepers[keepers-2])
 	n := len(g.witnesses)
 	first, others, last := g.witnesses[:3], g.witnesses[3:n-3], g.witnesses[n-3:]
@@ -33,7 +33,7 @@ func restoreToBeforeAReturn(t *testing.T, keepers int, how string, othersHearMor
 	g.keepBusy(5 * time.Second)
 	g.Run(15 * time.Second)
 	strike, restoreKeeper := losses[how](g, g.machines), backUp(last...)
-	if othersHearMore {
+	if how == "restored" { // or else all is as after a power cut
 		g.commit("b")
 		g.Run(15 * time.Second)
 	}
@@ -113,11 +113,15 @@ func (g *group) thinLineTo(keepers []*world.Machine) {
 	g.Drop = func(e world.Event) bool { return e.Message == host.KindCopy && isFor(e, keepers) }
 }
 
-func TestKeeperOnAThinLineHoldsUpNoEntry(t *testing.T) {
+// A keeper that answers can take the second copy, so only the officials may give that up.
+func TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder(t *testing.T) {
 	g := newGroupIn(t, 1, twoWitnessOffices)
 	g.commit("a")
 	g.thinLineTo(g.witnesses[:3])
-	g.commit(largeEntry)
+	g.propose(0, largeEntry)
+	g.expectStall("Keepers in [M1] take entries too slowly", 0)
+	g.leaveOut(g.witnesses[0], g.machines...)
+	g.await("the commit", time.Second, func() bool { return g.isCommitted(largeEntry) })
 	for range 20 {
 		before := len(g.committed)
 		if g.keepBusy(time.Second); len(g.committed) < before+10 {
@@ -132,7 +136,11 @@ func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
 		g := newGroupIn(t, 1, f)
 		g.commit("a")
 		g.thinLineTo(g.witnesses[:3])
-		g.commit(largeEntry)
+		if len(g.witnesses) > 6 {
+			g.commit(largeEntry)
+		} else { // the office waits for the second of two keepers
+			g.propose(0, largeEntry)
+		}
 		g.keepBusy(15 * time.Second)
 		cutPower(g.witnesses[3:6]...)
 		g.Drop = nil

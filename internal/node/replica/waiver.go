@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"time"
+
 	"referendum/internal/node/witness"
+	"referendum/internal/timing"
 	"referendum/wire"
 )
 
@@ -11,16 +14,21 @@ import (
 // waivers are the last that this replica has given and got.
 type waivers struct {
 	givenFor uint64 // a term
+	givenAt  time.Duration
 	gotFor   uint64
 	got      witness.SignedAck
 }
 
 // giveWaiver ends each turn. A replica that has an order gives one for each term.
+// It repeats that at each heartbeat, since a waiver may be lost, or come before its term.
 func (r *Replica) giveWaiver() {
-	if r.node == nil || r.orders.offices == 0 || r.waivers.givenFor == r.role().term || !r.judge().ChecksKeepers() {
+	if r.orders.offices == 0 || !r.judge().ChecksKeepers() {
 		return
 	}
-	r.waivers.givenFor = r.role().term
+	if r.waivers.givenFor == r.role().term && r.host.Now()-r.waivers.givenAt < timing.Heartbeat {
+		return
+	}
+	r.waivers.givenFor, r.waivers.givenAt = r.role().term, r.host.Now()
 	waiver := witness.SignWaiver(r.signer, r.waivers.givenFor)
 	for to := range r.peers {
 		if r.isPeer(to) {

@@ -35,8 +35,8 @@ func (j Judge) IsWaiver(w SignedAck, term uint64, leader int) bool {
 // isWeighty reports whether some witnesses have majorities of most listed offices, and of two if two are listed.
 // Any two such sets share a witness, and every deep quorum is one.
 func (p Panel) isWeighty(list Absence, holders smallset.Set) bool {
-	listed := p.offices() &^ list.Offices
-	majorities := p.majorityOffices(holders) & listed
+	listed := p.Offices() &^ list.Offices
+	majorities := p.MajorityOffices(holders) & listed
 	return outweighs(majorities, listed) && majorities.Len() >= min(copies, listed.Len())
 }
 

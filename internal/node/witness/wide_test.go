@@ -59,7 +59,7 @@ func TestEveryWideReadingMeetsEveryNote(t *testing.T) {
 					continue
 				}
 				met++
-				shared, sound := p.majorityOffices(m.writers)&p.majorityOffices(m.readers), p.majorityOffices(m.writers&m.readers)
+				shared, sound := p.MajorityOffices(m.writers)&p.MajorityOffices(m.readers), p.MajorityOffices(m.writers&m.readers)
 				if shared.Len() < copies || sound.Len() < int(d) {
 					t.Fatalf("at depth %d, %o write and %o read without %o", d, m.writers, m.readers, m.leftOut)
 				}
