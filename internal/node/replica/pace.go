@@ -16,7 +16,7 @@ type pace struct {
 	brisk      bool
 	tickAt     time.Duration // when Raft's next heartbeat is due
 
-	unhurried uint64        // entries that were proposed so since the last note
+	unhurried uint64        // how many entries at the log's end were proposed so, and have no note
 	noteBy    time.Duration // when the witnesses are to hear of them
 }
 
@@ -26,6 +26,11 @@ func (r *Replica) putOffNote() {
 		r.pace.noteBy = r.host.Now() + timing.Unwitnessed
 	}
 	r.pace.unhurried++
+}
+
+// noted is told of a note. Unhurried entries that lie beyond it go on waiting.
+func (r *Replica) noted(index uint64) {
+	r.pace.unhurried = min(r.pace.unhurried, r.log.History().Last().Index-index)
 }
 
 // noteCanWait reports whether every entry beyond the last note is unhurried, and none is overdue.
@@ -47,7 +52,7 @@ func (r *Replica) startPace() {
 // quicken notes a proposal.
 func (r *Replica) quicken() {
 	p := &r.pace
-	if p.proposedAt = r.host.Now(); !p.brisk {
+	if p.proposedAt, p.unhurried = r.host.Now(), 0; !p.brisk {
 		p.brisk = true
 		r.setAlarm(min(timing.BriskBeat, p.tickAt-p.proposedAt), r.wake)
 	}

@@ -42,6 +42,18 @@ func TestUnhurriedEntriesShareOneNote(t *testing.T) {
 	}
 }
 
+// The keepers hear of the first entry before any follower has synced the second.
+func TestUnhurriedEntryJustBehindAnotherGetsNoNoteOfItsOwn(t *testing.T) {
+	g := newIdleGroup(t)
+	g.Weather.Work = world.Delay{Min: time.Millisecond, Max: time.Millisecond}
+	g.propose(0, "urgent")
+	g.Run(2 * time.Millisecond)
+	g.proposeUnhurried("routine")
+	if g.Run(time.Second); !g.isCommitted("urgent") || g.isCommitted("routine") {
+		t.Errorf("the entries that have counted are %v", g.committed[founding:])
+	}
+}
+
 func TestUnhurriedEntryHoldsUpNothing(t *testing.T) {
 	for name, next := range map[string]func(*group){
 		"an ordinary entry":  func(g *group) { g.propose(0, "urgent") },
