@@ -23,11 +23,22 @@ func follows(m *pb.Message) disklog.Position {
 	return disklog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 }
 
+// bringsNoEntry reports whether an append is empty, and follows the entry that its receiver has last acknowledged.
+func (r *Replica) bringsNoEntry(to int, m *pb.Message) bool {
+	isEmptyAppend := m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && m.GetTerm() == r.consent.term
+	return isEmptyAppend && m.GetIndex() == r.consent.synced[to]
+}
+
+// asksForWhatIsPutOff reports whether Raft sends an append only because it has not heard of the acknowledgement of
+// an unhurried entry. It does that at each heartbeat. For any other entry the append goes, since it may show up a fork.
+func (r *Replica) asksForWhatIsPutOff(to int, m *pb.Message) bool {
+	return r.bringsNoEntry(to, m) && r.consent.witnessedIndex >= r.panel.told.Index && r.noteCanWait()
+}
+
 // bringsOnlyCommit reports whether an append has nothing for a follower but the news that more of its entries count.
 // Its answer would repeat the last one. So it is sent as a heartbeat that names an index, which gets none.
 func (r *Replica) bringsOnlyCommit(to int, m *pb.Message) bool {
-	isEmptyAppend := m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && m.GetTerm() == r.consent.term
-	return isEmptyAppend && m.GetIndex() == r.consent.synced[to] && m.GetCommit() > r.consent.notified[to]
+	return r.bringsNoEntry(to, m) && m.GetCommit() > r.consent.notified[to]
 }
 
 // unwanted marks the answer to such a heartbeat. Raft copies the context into it.

@@ -42,6 +42,18 @@ func TestUnhurriedEntriesShareOneNote(t *testing.T) {
 	}
 }
 
+func TestUnhurriedEntryAddsNothingToTheHeartbeats(t *testing.T) {
+	g := newIdleGroup(t)
+	g.proposeUnhurried("routine")
+	g.Run(100 * time.Millisecond)
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindLog {
+			t.Fatal("the leader sends an append")
+		}
+	})
+	g.Run(timing.Unwitnessed / 2)
+}
+
 // The keepers hear of the first entry before any follower has synced the second.
 func TestUnhurriedEntryJustBehindAnotherGetsNoNoteOfItsOwn(t *testing.T) {
 	g := newIdleGroup(t)
