@@ -123,12 +123,12 @@ func (r *Replica) silence(leader int) time.Duration {
 	return max(timing.LeaderSilence, p.trip.allowance())
 }
 
-// hearLeader notes that the leader lives.
+// hearLeader notes that the leader lives. It moves the alarm, since that costs far less than waking for it.
 func (r *Replica) hearLeader(leader int) {
 	e := &r.election
 	e.heardAt, e.excused = r.host.Now(), false
-	if silence := r.silence(leader); e.role.leader == leader && r.alarm.due > e.heardAt+silence {
-		r.setAlarm(silence, r.wake)
+	if e.role.leader == leader {
+		r.setAlarm(r.silence(leader), r.wake)
 	}
 }
 

@@ -27,10 +27,10 @@ const (
 // A watch finds out that the disk is slow or has stopped answering. Such a replica sends
 // heartbeats and takes work as ever, but applies late or never, so it must step aside.
 type watch struct {
-	set           bool // a timer will look
-	looks, before int  // that the write under way has had, and the one before it
-	slow          int  // writes in a row before this one, in each of which others did better
-	stuckRead     int  // the looks that a read has had, if it is stuck
+	stop          func() // the timer that will look, or nil
+	looks, before int    // that the write under way has had, and the one before it
+	slow          int    // writes in a row before this one, in each of which others did better
+	stuckRead     int    // the looks that a read has had, if it is stuck
 	aside         bool
 }
 
@@ -41,15 +41,14 @@ func (r *Replica) aside() bool { return r.watch.aside }
 func (w *watch) lag() int { return max(w.looks, w.before, w.stuckRead) }
 
 func (r *Replica) watchWrite() {
-	if !r.watch.set {
-		r.watch.set = true
-		r.host.After(timing.DiskLook, func() { r.guard(r.look) })
+	if r.watch.stop == nil {
+		r.watch.stop = r.host.After(timing.DiskLook, func() { r.guard(r.look) })
 	}
 }
 
 func (r *Replica) look() {
 	w := &r.watch
-	if w.set = false; !r.log.Writing() {
+	if w.stop = nil; !r.log.Writing() {
 		return
 	}
 	r.watchWrite()
@@ -68,6 +67,10 @@ func (r *Replica) look() {
 // have nothing left to write, before its replica comes back.
 func (r *Replica) wrote() {
 	w := &r.watch
+	if w.stop != nil && !r.log.HasQueued() { // or the replica would wake once more for each entry
+		w.stop()
+		w.stop = nil
+	}
 	if w.slow++; w.looks < slowLooks || r.node == nil || !r.othersDoBetter() {
 		w.slow = 0
 	}
