@@ -99,3 +99,16 @@ var smallOrder = func() map[PublicKey]bool {
 	}
 	return keys
 }()
+
+// VerifyBatch is b.Verify(), remembered. The caller must not change the result.
+// It is no method of the memo, so that the voting page, which has no use for it, does not link it.
+func VerifyBatch(m *Memo, b *Batch) (bad []int) {
+	var all []byte
+	for i := range b.claims {
+		c := &b.claims[i]
+		all = append(append(append(all, c.key[:]...), c.digest[:]...), c.signature[:]...)
+	}
+	bad = Remember(m, Hash(Digest{}, "memo verify batch", all), b.Verify)
+	b.claims = b.claims[:0]
+	return bad
+}

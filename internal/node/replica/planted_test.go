@@ -42,7 +42,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a follower believes a commit index", "follow.go", "min(m.GetCommit(), r.countedIndex())", "m.GetCommit()", "TestLyingLeaderForksNothing"},
 	{"a light certificate lacks a replica", "../witness/certificate.go", "agreed.Len() < j.replicas()", "agreed.Len() < 2", "TestLyingLeaderForksNothing"},
 	{"a peer's acknowledgement is not checked", "../witness/certificate.go", "c.Incarnation); err != nil", "c.Incarnation); err != nil && false", "TestLyingLeaderForksNothing"},
-	{"a report is not checked", "../witness/report.go", "CheckReport(r); err != nil", "CheckReport(r); err != nil && false", "TestLyingLeaderForksNothing"},
+	{"a report is not checked", "../witness/report.go", "FindFalseReport(reports) >= 0", "FindFalseReport(reports) < -1", "TestLyingLeaderForksNothing"},
 	{"any two of four keepers are enough", "../witness/quorum.go", "d == Deep && !outweighs(", "false && !outweighs(", "TestLyingLeaderForksNothing"},
 	{"a term needs no mandate", "../witness/log.go", "Version < provenVersion", "Version != 0", "TestLyingLeaderForksNothing"},
 	{"a light certificate needs no reports", "../witness/certificate.go", "if !j.ChecksKeepers() ||", "if true ||", "TestLiarCannotPretend"},

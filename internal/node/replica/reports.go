@@ -26,17 +26,18 @@ func (r *Replica) fewestReports(keepers smallset.Set, enough func(smallset.Set) 
 		return 0, false
 	}
 	needed = keepers
-	for _, report := range r.reportsOf(keepers) {
-		heard, without := &r.panel.panelists[report.Keeper].report, needed.With(report.Keeper, false)
-		switch {
-		case enough(without):
+	for keeper := range r.panel.panelists {
+		if without := needed.With(keeper, false); needed.Has(keeper) && enough(without) {
 			needed = without
-		case heard.checked || r.checker().CheckReport(report) == nil:
-			heard.checked = true
-		default:
-			*heard = heardReport{}
-			return r.fewestReports(keepers.With(report.Keeper, false), enough)
 		}
+	}
+	unchecked := r.reportsOf(needed &^ r.panel.those(func(s *panelist) bool { return s.report.checked }))
+	if i := r.checker().FindFalseReport(unchecked); i >= 0 {
+		r.panel.panelists[unchecked[i].Keeper].report = heardReport{}
+		return r.fewestReports(keepers.With(unchecked[i].Keeper, false), enough)
+	}
+	for _, report := range unchecked {
+		r.panel.panelists[report.Keeper].report.checked = true
 	}
 	return needed, true
 }

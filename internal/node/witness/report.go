@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/smallset"
@@ -58,24 +59,34 @@ func readReports(in *wire.Reader) []KeeperReport {
 	return wire.ReadList(in, smallset.Capacity, func(in *wire.Reader) KeeperReport { return KeeperReport{in.U8(), ReadReport(in)} })
 }
 
-// CheckReport returns an error unless that keeper of the office has signed the report.
-func (c Checker) CheckReport(r KeeperReport) error {
-	keepers := c.Manifest.Witnesses(c.Office)
-	if r.Keeper >= len(keepers) {
-		return fmt.Errorf("a report %w: the office has no keeper %d", federation.ErrNotSigned, r.Keeper)
+// FindFalseReport returns the position of a report that its keeper has not signed, or -1 if all are true.
+// It checks them together, which takes a quarter of the time for the eight of a certificate.
+func (c Checker) FindFalseReport(reports []KeeperReport) int {
+	keepers, digests := c.Manifest.Witnesses(c.Office), make([]sig.Digest, len(reports))
+	var batch sig.Batch
+	for i, r := range reports {
+		if r.Keeper >= len(keepers) {
+			return i
+		}
+		id := keepers[r.Keeper]
+		digests[i] = c.Manifest.StatementDigest(purposeReport, id.Office, r.body(c.Office))
+		batch.Add(c.Manifest.Replica(id).Key, digests[i], r.Signature)
 	}
-	return c.checkSignature(purposeReport, keepers[r.Keeper], r.body(c.Office), r.Signature)
+	for _, i := range sig.VerifyBatch(c.Memo, &batch) { // it may be of a key that has been replaced since
+		if !c.Manifest.SignedBy(keepers[reports[i].Keeper], digests[i], reports[i].Signature, c.Memo) {
+			return i
+		}
+	}
+	return -1
 }
 
 // checkReports returns the keepers whose reports pass a test. Each of those must be truly signed.
 func (c Checker) checkReports(reports []KeeperReport, test func(Report) bool) (keepers smallset.Set, _ error) {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(r KeeperReport) bool { return !test(r.Report) })
+	if c.FindFalseReport(reports) >= 0 {
+		return 0, fmt.Errorf("a keeper's report %w", federation.ErrNotSigned)
+	}
 	for _, r := range reports {
-		if !test(r.Report) {
-			continue
-		}
-		if err := c.CheckReport(r); err != nil {
-			return 0, err
-		}
 		keepers = keepers.With(r.Keeper, true)
 	}
 	return keepers, nil
