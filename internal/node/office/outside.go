@@ -20,8 +20,9 @@ import (
 type outside struct {
 	host             host.Host
 	contacts         []federation.ReplicaID
-	neighbours       []*neighbour // their offices
-	heard, asked     time.Duration
+	neighbours       []*neighbour  // their offices
+	heard, asked     time.Duration // the last sign of life, and when all had last been heard or called
+	askedAll         time.Duration // when all were last called, whatever had been heard
 	resumed          time.Duration // when the calls began, or went on after a pause. Nobody owed an answer before
 	roundTrip, timed time.Duration // and when that was measured
 
@@ -39,6 +40,7 @@ type neighbour struct {
 	contacts []federation.ReplicaID
 	last     federation.ReplicaID // to be heard
 	heard    time.Duration
+	called   time.Duration
 	broke    time.Duration // when the link to that contact first did since, or zero
 	counts   bool          // it has answered the calls, and not hung up
 	silent   bool          // it has left them unanswered for timing.Unheard
@@ -54,7 +56,8 @@ func (o *outside) neighbourAt(office int) *neighbour {
 }
 
 func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
-	o := &outside{host: h, heard: h.Now() - time.Hour, asked: h.Now() - time.Hour}
+	longAgo := h.Now() - time.Hour
+	o := &outside{host: h, heard: longAgo, asked: longAgo, askedAll: longAgo}
 	ids := slices.Concat(m.Witnesses(office), m.Offices[office].Relays)
 	if parent := m.Offices[office].Parent; parent >= 0 {
 		for replica := range m.Offices[parent].Replicas {
@@ -67,7 +70,7 @@ func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 		}
 		n := o.neighbourAt(id.Office)
 		if n == nil {
-			n = &neighbour{last: id, heard: o.heard}
+			n = &neighbour{last: id, heard: longAgo, called: longAgo}
 			o.neighbours = append(o.neighbours, n)
 		}
 		o.contacts, n.contacts = append(o.contacts, id), append(n.contacts, id)
@@ -150,7 +153,7 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 	o.notice()
 	if o.heard = now; slices.Contains(o.contacts, from) {
 		n := o.neighbourAt(from.Office)
-		*n = neighbour{contacts: n.contacts, last: from, heard: now, counts: true}
+		*n = neighbour{contacts: n.contacts, last: from, heard: now, called: n.called, counts: true}
 	}
 	if o.lasts && !o.most((*neighbour).isSilent) {
 		o.judge(now - timing.Unheard)
@@ -181,7 +184,7 @@ func (o *outside) hear(from federation.ReplicaID, kind host.Kind, body []byte) {
 // judge asks about a silence that has ended.
 func (o *outside) judge(ranBy time.Duration) {
 	o.silence, o.lasts = door.Trouble{Began: o.since, Ended: o.host.Now()}, false
-	o.ranBy, o.unexcused = ranBy, slices.Clone(o.silent)
+	o.ranBy, o.unexcused, o.asked = ranBy, slices.Clone(o.silent), o.host.Now()
 	o.ping(o.silent...)
 }
 
@@ -200,8 +203,9 @@ func (o *outside) HeardSince(t time.Duration) bool {
 	if len(o.contacts) == 0 || o.heard >= t && !o.most(func(n *neighbour) bool { return n.heard < t }) {
 		return true
 	}
-	if o.asked < t {
-		o.callAll()
+	if o.askedAll < t {
+		o.askedAll = o.host.Now()
+		o.call(func(*neighbour) bool { return true })
 	}
 	return false
 }
@@ -209,36 +213,50 @@ func (o *outside) HeardSince(t time.Duration) bool {
 // RoundTrip implements line.Outside.
 func (o *outside) RoundTrip() time.Duration { return o.roundTrip }
 
-// Call pings whoever spoke last in each office, and everyone there while none has for two calls, its link has broken
-// or a silence is unjudged. It does not wait for an answer before the next, so a long round trip makes no silence.
+// Call implements line.Outside.
 func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 	now := o.host.Now()
 	if len(o.contacts) == 0 {
 		return door.Trouble{}, 0
 	}
-	if now-o.asked >= timing.Pulse {
-		o.callAll()
-	}
+	o.call(o.isDue)
 	if o.notice(); o.since != 0 && !o.lasts && now-o.silence.Ended >= 2*timing.Unheard {
 		o.cut, o.since = o.silence, 0
 	}
 	return o.cut, o.since
 }
 
-func (o *outside) callAll() {
+// isDue reports whether a neighbour needs a call. It gets one in each timing.Pulse, without a wait for the answer, so that a
+// long round trip makes no silence. But while all is well and answers are quick, any message stands in for the next call.
+// A town that saves entries so never calls the keepers that take them.
+func (o *outside) isDue(n *neighbour) bool {
+	now := o.host.Now()
+	isCalm := o.since == 0 && n.broke == 0 && o.roundTrip < timing.Tick
+	return now-n.called >= timing.Pulse && (!isCalm || now-n.heard >= timing.Pulse)
+}
+
+// call pings whoever spoke last in some offices. It pings everyone there while the last call
+// is unanswered and none has spoken for two, while that link is broken, or while a silence is unjudged.
+func (o *outside) call(isDue func(*neighbour) bool) {
 	now := o.host.Now()
 	if !o.calling() {
 		o.resumed = now
 	}
 	stale := now-o.asked >= timing.LongWait && !o.lasts // those calls were for another close
+	o.asked = now
 	for _, n := range o.neighbours {
+		if !isDue(n) {
+			o.asked = min(o.asked, max(n.heard, n.called))
+			continue
+		}
 		if stale {
 			n.counts, n.silent = false, false
 		}
-		if now-n.heard < 2*timing.Pulse && n.broke == 0 && o.since == 0 {
-			o.ping(n.last)
-		} else {
+		isLost := now-n.heard >= timing.Unheard || now-n.heard >= 2*timing.Pulse && n.called > n.heard
+		if n.called = now; isLost || n.broke != 0 || o.since != 0 {
 			o.ping(n.contacts...)
+		} else {
+			o.ping(n.last)
 		}
 	}
 }
@@ -247,5 +265,4 @@ func (o *outside) ping(to ...federation.ReplicaID) {
 	for _, id := range to {
 		o.host.Send(id, host.KindPresence, pingBody(o.host.Now()))
 	}
-	o.asked = o.host.Now()
 }
