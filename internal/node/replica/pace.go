@@ -10,9 +10,11 @@ import (
 
 // A pace is how often a leader shows that it lives. An office with voters cannot wait
 // long for a silent leader, and one without cannot afford to wake often. So a leader is
-// brisk while entries come, and each of its messages says whether it is.
+// brisk while entries come, and each of its messages says whether it is. Where they
+// are sparse, it is brisk after an entry only for as long as somebody waits for it.
 type pace struct {
 	proposedAt time.Duration // the last entry, or the start of the term
+	usualGap   time.Duration // between the last few entries
 	brisk      bool
 	tickAt     time.Duration // when Raft's next heartbeat is due
 
@@ -51,8 +53,9 @@ func (r *Replica) startPace() {
 
 // quicken notes a proposal.
 func (r *Replica) quicken() {
-	p := &r.pace
-	if p.proposedAt, p.unhurried = r.host.Now(), 0; !p.brisk {
+	p, now := &r.pace, r.host.Now()
+	p.usualGap += (min(now-p.proposedAt, timing.BriskFor) - p.usualGap) / 4
+	if p.proposedAt, p.unhurried = now, 0; !p.brisk {
 		p.brisk = true
 		r.setAlarm(min(timing.BriskBeat, p.tickAt-p.proposedAt), r.wake)
 	}
@@ -61,7 +64,8 @@ func (r *Replica) quicken() {
 // beat sends a leader's heartbeat or sign of life. The last of those says that no more will come.
 func (r *Replica) beat() {
 	p, now := &r.pace, r.host.Now()
-	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor
+	isNeeded := p.usualGap < timing.SparseGap || r.awaited == nil || r.awaited()
+	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor && isNeeded
 	switch {
 	case now+timing.BriskBeat/2 < p.tickAt:
 		r.sendAll(kindBeat)
