@@ -1,28 +1,36 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 )
 
-// An office's cost is mostly the number of its events. This counts them over all machines, on a calm day and long before last call.
+// An office's cost is mostly the number of its events. This counts them over all machines, on a calm day.
+// In the last minute before last call a leader also logs pulses, and calls its neighbours.
 func TestWhatAVoterCosts(t *testing.T) {
 	t.Parallel()
 	for _, each := range []struct {
 		name                     string
 		voters                   int
 		span                     time.Duration // over which they come
-		entries, syncs, messages float64       // the most for one voter
+		closes                   time.Duration
+		keepers                  int
+		entries, syncs, messages float64 // the most for one voter
 	}{
-		{"village", 40, 2 * time.Minute, 1, 11, 95},
-		{"town", 600, time.Minute, 0.08, 2.4, 4.8},
+		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 95},
+		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.4, 4.8},
+		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 9, 99, 999},
+		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 9, 99, 999},
 	} {
 		t.Run(each.name, func(t *testing.T) {
 			const from = 10 * sec
-			s := newTown(t, 1, 1000, 10*time.Minute)
+			s := newTownWithKeepers(t, each.keepers, each.closes)
 			voters := addHonest(s, each.voters, from, from+each.span)
 			s.Pass(from)
 			applied := func() uint64 { return simulation.NodeOn(s.Leader(leaf)).Replica().Applied }
@@ -55,4 +63,17 @@ func TestWhatAVoterCosts(t *testing.T) {
 			expectSaved(t, s, voters)
 		})
 	}
+}
+
+// newTownWithKeepers adds towns that take no vote. With the parent, they are the town's keepers.
+func newTownWithKeepers(t *testing.T, keepers int, closes time.Duration) *simulation.Simulation {
+	spec := federationtest.Spec{
+		Seed: 1, Replicas: 3, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, closes}.referendum(0)},
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 1000}, {ID: "P"}},
+	}
+	for i := range keepers - 1 {
+		spec.Offices = append(spec.Offices, federationtest.Office{ID: fmt.Sprint("N", i), Parent: "P", Voters: 40})
+		spec.Referenda[0].District = "M"
+	}
+	return newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
 }
