@@ -27,7 +27,7 @@ func (r *Replica) Clock() (time.Time, bool) {
 	if poll.Own, heard = r.ownOrigin(now); !heard {
 		return time.Time{}, false
 	}
-	poll.Keepers, poll.Awaited = r.keepersClocks(now)
+	poll.Keepers, poll.Awaited = r.rememberedClocks(now)
 	verdict := poll.Decide()
 	isOwn := verdict.Time.Equal(poll.Own)
 	if !isOwn && r.status.Leading {
@@ -42,6 +42,34 @@ func (r *Replica) Clock() (time.Time, bool) {
 	r.agree(verdict.Time)
 	r.firmTime = verdict.Firm
 	return r.origin.Add(now), true
+}
+
+// heardClocks is a result of [Replica.keepersClocks] that has every keeper office. Only another answer,
+// a gap or the age of an answer can change such a one.
+type heardClocks struct {
+	keepers []clock.Keeper
+	gapEnd  time.Duration
+	until   time.Duration
+}
+
+// rememberedClocks is keepersClocks. A leader asks for the time in nearly every turn, and few of those bring a keeper's answer.
+func (r *Replica) rememberedClocks(now time.Duration) (keepers []clock.Keeper, awaited int) {
+	c := &r.panel.clocks
+	if now < c.until && c.gapEnd == r.gap.end {
+		return c.keepers, 0
+	}
+	if keepers, awaited = r.keepersClocks(now); len(keepers) < len(r.panel.offices) {
+		return keepers, awaited
+	}
+	*c = heardClocks{keepers: keepers, gapEnd: r.gap.end, until: now + lately}
+	for _, s := range r.panel.panelists {
+		for _, age := range []time.Duration{lately, keeperClockAge} {
+			if ends := s.heardAt + age; ends >= now {
+				c.until = min(c.until, ends)
+			}
+		}
+	}
+	return keepers, 0
 }
 
 // keepersClocks returns the origins of the keeper offices of which a majority has answered, and the number of the others
