@@ -11,7 +11,7 @@ import (
 // A pace is how often a leader shows that it lives. An office with voters cannot wait
 // long for a silent leader, and one without cannot afford to wake often. So a leader is
 // brisk while entries come, and each of its messages says whether it is. Where they
-// are sparse, it is brisk after an entry only for as long as somebody waits for it.
+// are sparse, as in a village, it is idle again as soon as the last voter has left.
 type pace struct {
 	proposedAt time.Duration // the last entry, or the start of the term
 	usualGap   time.Duration // between the last few entries
@@ -64,8 +64,7 @@ func (r *Replica) quicken() {
 // beat sends a leader's heartbeat or sign of life. The last of those says that no more will come.
 func (r *Replica) beat() {
 	p, now := &r.pace, r.host.Now()
-	isNeeded := p.usualGap < timing.SparseGap || r.awaited == nil || r.awaited()
-	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor && isNeeded
+	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor && !r.isBetweenVoters()
 	switch {
 	case now+timing.BriskBeat/2 < p.tickAt:
 		r.sendAll(kindBeat)
@@ -83,7 +82,7 @@ func (r *Replica) beat() {
 
 func (r *Replica) heartbeat() {
 	p, now := &r.pace, r.host.Now()
-	if p.tickAt = now + timing.Heartbeat; now-p.proposedAt >= timing.IdleAfter {
+	if p.tickAt = now + timing.Heartbeat; now-p.proposedAt >= timing.IdleAfter || r.isBetweenVoters() {
 		p.tickAt = now + timing.IdleHeartbeat
 	}
 	r.election.beatEarly = false
@@ -97,6 +96,12 @@ func (r *Replica) heartbeat() {
 	} else {
 		r.callWitnesses(timing.IdleWitnesses)
 	}
+}
+
+// isBetweenVoters reports whether entries are sparse, the last has counted, and nobody is waiting for this leader.
+func (r *Replica) isBetweenVoters() bool {
+	hasCounted := r.consent.witnessedIndex+r.pace.unhurried >= r.log.History().Last().Index
+	return r.pace.usualGap >= timing.SparseGap && hasCounted && r.awaited != nil && !r.awaited()
 }
 
 func (r *Replica) isBrisk() bool { return r.pace.brisk && r.election.role.state == raft.StateLeader }
