@@ -12,6 +12,7 @@ import (
 )
 
 // An office's cost is mostly the number of its events. This counts them over all machines, on a calm day.
+// The offices that only keep copies are counted too, with their heartbeats.
 // In the last minute before last call a leader also logs pulses, and calls its neighbours.
 func TestWhatAVoterCosts(t *testing.T) {
 	t.Parallel()
@@ -23,10 +24,10 @@ func TestWhatAVoterCosts(t *testing.T) {
 		keepers                  int
 		entries, syncs, messages float64 // the most for one voter
 	}{
-		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 95},
-		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.4, 4.8},
-		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 9, 99, 999},
-		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 9, 99, 999},
+		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 84},
+		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.4, 4.1},
+		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 22, 242},
+		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.2, 3.1, 12.2},
 	} {
 		t.Run(each.name, func(t *testing.T) {
 			const from = 10 * sec

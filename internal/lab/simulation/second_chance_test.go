@@ -133,10 +133,25 @@ func TestSlowVotersAreServedThoughTheRelaysStayAwayUntilTheHardStop(t *testing.T
 	expectSaved(t, s, voters)
 }
 
-// The office is back so late that they would finish only after it.
+// The office is back so late that they would finish only after it, and the others are one short of the floor.
+// With about half of all seeds a slow voter happens to dial at the right moment, and makes up the floor in time.
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
-	s := newTown(t, 1, 200, townCloses)
+	noneSaved := 0
+	for seed := range uint64(12) {
+		if saved := comeBackJustBeforeTheHardStop(t, seed); saved == 0 {
+			noneSaved++
+		} else if saved < townMixing.Floor {
+			t.Errorf("seed %d: %d voters are saved, which is below the floor", seed, saved)
+		}
+	}
+	if noneSaved == 0 {
+		t.Error("the slow voters were in time with every seed")
+	}
+}
+
+func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64) (saved int) {
+	s := newTown(t, seed, 200, townCloses)
 	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
 	for _, v := range voters[:11] {
 		v.RoundTrip = slowLine
@@ -153,10 +168,13 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 		t.Error("the seal does not say that the office could not count")
 	}
 	for _, v := range voters {
-		if code := refusalOf(v); code != protocol.HardStop && (code != protocol.Stranded || len(v.Cast) == 0) {
-			t.Errorf("voter %d ended with %+v", v.Number, v.Results)
+		if v.Results[0].State == voter.Saved {
+			saved++
+		} else if code := refusalOf(v); code != protocol.HardStop && (code != protocol.Stranded || len(v.Cast) == 0) {
+			t.Errorf("seed %d: voter %d ended with %+v", seed, v.Number, v.Results)
 		}
 	}
+	return saved
 }
 
 // The replicas hear each other throughout, so only the voters can tell of the outage.

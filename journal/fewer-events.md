@@ -1,0 +1,1 @@
+# Fewer events for an entry and for an idle second
