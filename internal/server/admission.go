@@ -32,7 +32,11 @@ func (t *turns) newAdmission(roll *federation.Roll, options Options, cores int) 
 	return admission.New(admission.Config{
 		Limits: limits, Roll: roll, Now: t.Now, Part: part, Share: t.share, Behind: t.behind, MayTrickle: t.mayTrickle,
 		IsSigned: func(j *protocol.Join) bool {
-			return j.Credential.Verify(new(j.Request(t.manifest)).Digest(t.manifest, t.self.Office), j.Signature)
+			signed := make(chan bool, 1) // the check needs four times the stack that a voter's goroutine otherwise does
+			t.crew.Go(func() {
+				signed <- j.Credential.Verify(new(j.Request(t.manifest)).Digest(t.manifest, t.self.Office), j.Signature)
+			})
+			return <-signed
 		},
 		TurnedAway: func() { t.trouble.note(t.Now()) },
 	}), nil

@@ -15,29 +15,18 @@ import (
 	"referendum/internal/transport"
 )
 
-const (
-	// A greeter that has had nobody for greeterLife ends, and at most maxIdleGreeters wait.
-	greeterLife     = time.Second
-	maxIdleGreeters = 256
-)
-
 // greeters do the handshakes, and pass each connection on: to a link, to serveVoter or,
-// as a listener, to net/http. A handshake needs a large stack. So a greeter does
-// many, and a voter who stays for minutes gets a fresh goroutine with a small one.
+// as a listener, to net/http. A handshake needs a large stack. So it runs on one of the
+// goroutines that the server keeps, and a voter who stays for minutes gets a fresh goroutine with a small one.
 type greeters struct {
 	net.Listener // the port
 	server       *server
-	next         chan *admission.Client // to one that is idle
-	idle         chan struct{}
 	requests     chan net.Conn
 	closed       chan struct{}
 }
 
 func newGreeters(s *server, port net.Listener) *greeters {
-	return &greeters{
-		Listener: port, server: s, next: make(chan *admission.Client), idle: make(chan struct{}, maxIdleGreeters),
-		requests: make(chan net.Conn), closed: make(chan struct{}),
-	}
+	return &greeters{Listener: port, server: s, requests: make(chan net.Conn), closed: make(chan struct{})}
 }
 
 // Accept returns a connection whose first request is not for a voter's WebSocket.
@@ -53,40 +42,13 @@ func (g *greeters) Accept() (net.Conn, error) {
 // take does not wait.
 func (g *greeters) take(c *admission.Client) {
 	g.server.admission.Limits.Shaking.Add(1)
-	select {
-	case g.next <- c:
-	default:
-		go g.work(c)
-	}
-}
-
-func (g *greeters) work(c *admission.Client) {
-	life := time.NewTimer(greeterLife)
-	defer life.Stop()
-	for c != nil {
+	g.server.turns.crew.Go(func() {
 		if !g.greet(c) {
 			g.server.badGreetings.Add(1) // and never logged, because the error holds the client's address
 			_ = c.Close()
 		}
 		g.server.admission.Limits.Shaking.Add(-1)
-		c = g.await(life)
-	}
-}
-
-func (g *greeters) await(life *time.Timer) *admission.Client {
-	select {
-	case g.idle <- struct{}{}:
-		defer func() { <-g.idle }()
-	default:
-		return nil
-	}
-	life.Reset(greeterLife)
-	select {
-	case c := <-g.next:
-		return c
-	case <-life.C:
-		return nil
-	}
+	})
 }
 
 var starts = sync.Pool{New: func() any { return new([2 << 10]byte) }}

@@ -97,66 +97,44 @@ func (e *event) happen(t *turns, n node) {
 	}
 }
 
-const (
-	// eventsPerTurn bounds how long a peer, a timer or finished work waits for voters.
-	eventsPerTurn = 64
-	// lineLife is how long the line's goroutine waits for more, and keeps the stack that the node has grown.
-	lineLife = time.Second
-)
+// eventsPerTurn bounds how long a peer, a timer or finished work waits for voters.
+const eventsPerTurn = 64
 
 // A voterInbox holds the voters' events that wait for a turn. One goroutine serves
 // it, so thousands of voters never queue at the lock. The busier the replica is,
 // the more events share a turn, and with it one message to the leader.
 type voterInbox struct {
-	mu     sync.Mutex
-	events []event
-	more   chan struct{} // nil while no goroutine serves
+	mu      sync.Mutex
+	events  []event
+	spare   []event // room for the next, from those that were served last
+	serving bool
 }
 
 func (l *voterInbox) add(t *turns, e event) {
 	t.waiting.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.events = append(l.events, e); l.more == nil {
-		l.more = make(chan struct{}, 1)
-		go l.serve(t, l.more)
-	}
-	if len(l.more) == 0 {
-		l.more <- struct{}{}
+	if l.events = append(l.events, e); !l.serving {
+		l.serving = true
+		t.crew.Go(func() { l.serve(t) })
 	}
 }
 
-func (l *voterInbox) serve(t *turns, more <-chan struct{}) {
-	life := time.NewTicker(lineLife)
-	defer life.Stop()
-	var events []event
-	for busy := true; ; {
-		select {
-		case <-more:
-			busy = true
-		case <-life.C:
-			if !busy && l.retire() {
-				return
-			}
-			busy = false
-		}
-		l.mu.Lock()
-		events, l.events = l.events, events[:0]
+func (l *voterInbox) serve(t *turns) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.events) > 0 {
+		events := l.events
+		l.events = l.spare
 		l.mu.Unlock()
 		for some := range slices.Chunk(events, eventsPerTurn) {
 			t.serveEvents(some)
 		}
 		clear(events)
+		l.mu.Lock()
+		l.spare = events[:0]
 	}
-}
-
-func (l *voterInbox) retire() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.events) == 0 {
-		l.more = nil
-	}
-	return l.more == nil
+	l.serving = false
 }
 
 func (t *turns) serveEvents(events []event) {
