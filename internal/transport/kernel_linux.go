@@ -78,19 +78,24 @@ func overdue(conn net.Conn, wrote [2]time.Time) (late bool) {
 func DelayAcks(port *net.TCPListener) { delayAcks(port) }
 
 // delayAcks does the same for one connection. Linux forgets it once an acknowledgement has waited in vain.
-func delayAcks(socket any) { setOption(socket, unix.TCP_QUICKACK, 0) }
+func delayAcks(socket any) { setTCPOption(socket, unix.TCP_QUICKACK, 0) }
 
 // ackNow acknowledges what has been read. The 40 ms that Linux would wait look like a queue to the sender.
-func ackNow(conn net.Conn) { setOption(conn, unix.TCP_QUICKACK, 1) }
+func ackNow(conn net.Conn) { setTCPOption(conn, unix.TCP_QUICKACK, 1) }
 
 // holdForClose keeps what is written from now on until conn is closed, or for 200 ms, so that one packet carries both.
-func holdForClose(conn net.Conn) { setOption(conn, unix.TCP_CORK, 1) }
+func holdForClose(conn net.Conn) { setTCPOption(conn, unix.TCP_CORK, 1) }
 
-// setOption sets an option of TCP, without telling Go's scheduler. A failure costs only packets.
-func setOption(socket any, option uintptr, value int32) {
-	WithSocket(socket, func(fd int) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
-	})
+// wakeAfter has a socket count as readable only once it holds so many bytes.
+func wakeAfter(fd uintptr, bytes int) { setOption(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(bytes)) }
+
+func setTCPOption(socket any, option uintptr, value int32) {
+	WithSocket(socket, func(fd int) { setOption(uintptr(fd), unix.IPPROTO_TCP, option, value) })
+}
+
+// setOption does not tell Go's scheduler. A failure costs only packets or wake-ups.
+func setOption(fd, level, option uintptr, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
 
 // tcpInfo is unix.GetsockoptTCPInfo without telling Go's scheduler. Even an idle link

@@ -33,6 +33,8 @@ func ackNow(net.Conn) {}
 
 func holdForClose(net.Conn) {}
 
+func wakeAfter(uintptr, int) {}
+
 // transfer reads or writes a socket that does not block.
 func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	call := syscall.Read

@@ -16,6 +16,7 @@ type Wire struct {
 	net.Conn
 	raw     syscall.RawConn // nil if the connection is not the kernel's own
 	in, out call
+	intake  intake // for the reader only
 
 	mu      sync.Mutex
 	backlog int    // zero while writes wait, as they do at first; see neverWait
@@ -31,8 +32,8 @@ func NewWire(conn net.Conn) *Wire {
 	w.drained.L = &w.mu
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		w.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
-		w.in.prepare(syscall.SYS_READ)
-		w.out.prepare(syscall.SYS_WRITE)
+		w.in.prepare(syscall.SYS_READ, w.intake.beforeWait)
+		w.out.prepare(syscall.SYS_WRITE, func(uintptr) bool { return false })
 	}
 	return w
 }
@@ -57,6 +58,7 @@ func (w *Wire) Read(p []byte) (int, error) {
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
+	w.intake.follow(p[:n])
 	return n, err
 }
 
@@ -173,11 +175,13 @@ type call struct {
 	errno syscall.Errno
 }
 
-func (c *call) prepare(trap uintptr) {
+// prepare takes what to do before each wait, which reports whether to try again first.
+func (c *call) prepare(trap uintptr, beforeWait func(fd uintptr) (again bool)) {
 	c.trap = trap
 	c.try = func(fd uintptr) bool {
-		for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
+		for again := true; again; {
 			c.n, c.errno = transfer(c.trap, fd, c.bytes)
+			again = c.errno == syscall.EINTR || c.errno == syscall.EAGAIN && c.wait && beforeWait(fd)
 		}
 		return c.errno != syscall.EAGAIN || !c.wait
 	}
