@@ -124,6 +124,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
 | [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves | Current |
+| [clerks-page](clerks-page.md) | Who can reach the page for clerks, where its keys are, and its search; an office behind a proxy | Current |
 | [replacing-keys](replacing-keys.md) | Replacing a server's key or address in mid-vote | Current |
 | [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
 | [shared-box-split](shared-box-split.md) | How an audit checks the towns of a shared box without learning who lives where | Current |

@@ -48,7 +48,7 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer d.client.Close()
-	sent, err := clerk.OpenSent(ctx, cmp.Or(c.Sent, c.PollBook+".sent"), func() {
+	sent, err := clerk.OpenSent(ctx, cmp.Or(c.Sent, c.PollBook+clerk.SentSuffix), func() {
 		fmt.Fprintln(os.Stderr, "Waiting for another cancel at this desk. A second desk in one folder gives a --sent of its own.")
 	})
 	if err != nil {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"referendum/api/remote"
@@ -81,19 +80,15 @@ func (c *votedCmd) Run(ctx context.Context) error {
 func (c *votedCmd) print(d *desk, row clerk.Row, standing clerk.Standing) error {
 	fmt.Fprintf(stdout, "Resident %v, of %s\n", row, c.Office)
 	m := d.client.Manifest()
+	words := map[clerk.State]string{
+		clerk.HasVoted:    "has voted",
+		clerk.HasNoVote:   "has no vote",
+		clerk.IsOwedPaper: "is registered for paper, but got no ballot in the withdrawn vote; " + standing.StillOwed(row),
+		clerk.IsOnPaper:   "has not voted online, and is registered for paper",
+		clerk.HasNotVoted: "has not voted",
+	}
 	for _, referendum := range m.Offices[d.office].Questions() {
-		switch id := m.Referenda[referendum].ID; {
-		case slices.Contains(standing.Voted, id):
-			fmt.Fprintf(stdout, "  %s: has voted\n", id)
-		case slices.Contains(standing.NotAsked, id):
-			fmt.Fprintf(stdout, "  %s: has no vote\n", id)
-		case slices.Contains(row.OwedIDs(m), id) && standing.StillOwed(row) != "":
-			fmt.Fprintf(stdout, "  %s: is registered for paper, but got no ballot in the withdrawn vote; %s\n", id, standing.StillOwed(row))
-		case slices.Contains(standing.Paper, id):
-			fmt.Fprintf(stdout, "  %s: has not voted online, and is registered for paper\n", id)
-		default:
-			fmt.Fprintf(stdout, "  %s: has not voted\n", id)
-		}
+		fmt.Fprintf(stdout, "  %s: %s\n", m.Referenda[referendum].ID, words[standing.In(m, row, referendum)])
 	}
 	for _, order := range standing.Cancellations {
 		fmt.Fprintf(stdout, "  a credential was cancelled, with the cause %q\n", order.Cancel.Cause)

@@ -51,9 +51,6 @@ func (c *returnCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !record.TakesReturns(m) {
-		return fmt.Errorf("a vote under a manifest of version %d takes no returns", m.Version)
-	}
 	rows, err := c.rows(m)
 	if err != nil {
 		return err
@@ -61,12 +58,8 @@ func (c *returnCmd) Run(ctx context.Context) error {
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
 	counter := canvass.Counter{Offices: client, Timeout: c.Timeout}
-	known, err := counter.Ask(ctx, rows)
+	drafts, err := counter.Prepare(ctx, rows, c.Recount)
 	if err != nil {
-		return err
-	}
-	drafts, err := known.Drafts(rows, c.Recount)
-	if err := cmp.Or(err, canvass.CheckFilled(m, rows, drafts), counter.CheckNeeded(ctx, known, drafts)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent", err)
 	}
 	var documents []*record.Document
@@ -171,7 +164,7 @@ func whyNotFiled(err error) string {
 	switch {
 	case errors.Is(err, api.ErrRefused):
 		return fmt.Sprint("NOT FILED: ", err)
-	case strings.Contains(err.Error(), returns.EmbargoWords):
+	case canvass.IsTooEarly(err):
 		return "NOT TAKEN yet by its office: " + returns.EmbargoWords + ". Run this again once all have closed."
 	}
 	return fmt.Sprint("NOT KNOWN to be filed: ", err)

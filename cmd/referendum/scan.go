@@ -13,6 +13,7 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
@@ -77,14 +78,19 @@ func (c *deskScanCmd) begin() (*reading, error) {
 		return nil, err
 	}
 	r := &reading{Tray: clerk.Tray{Office: office, Timeout: c.Timeout}, verdicts: map[clerk.Verdict]int{}, keyFile: c.Key, name: c.Tray}
-	if r.Key, err = setup.ReadKey(c.Key); err != nil {
-		return nil, err
-	}
-	if r.Lanes, err = findLanes(m, office, c.Referendum); err != nil {
+	if err := equip(&r.Tray, m, c.Key, c.Referendum); err != nil {
 		return nil, err
 	}
 	r.Client = remote.NewClient(m, remote.ClientConfig{Official: true})
 	return r, nil
+}
+
+// equip gives a tray the desk's key, and the questions that its cards are for.
+func equip(t *clerk.Tray, m *federation.Manifest, keyFile string, referenda []string) (err error) {
+	if t.Key, err = setup.ReadKey(keyFile); err == nil {
+		t.Lanes, err = findLanes(m, t.Office, referenda)
+	}
+	return err
 }
 
 func (r *reading) readList(ctx context.Context, path string, books []string) error {

@@ -2,6 +2,7 @@ package canvass
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
@@ -21,6 +22,20 @@ type Draft struct {
 type subject struct {
 	referendum int
 	town       record.Town
+}
+
+// Prepare asks the offices about some rows, and returns their drafts if those pass every check. It sends nothing.
+func (c Counter) Prepare(ctx context.Context, rows []Row, recount bool) ([]Draft, error) {
+	m := c.Offices.Manifest()
+	if !record.TakesReturns(m) {
+		return nil, fmt.Errorf("a vote under a manifest of version %d takes no returns", m.Version)
+	}
+	known, err := c.Ask(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	drafts, err := known.Drafts(rows, recount)
+	return drafts, cmp.Or(err, CheckFilled(m, rows, drafts), c.CheckNeeded(ctx, known, drafts))
 }
 
 // Drafts makes a return of each row, and gives all the faults or else all the returns. Only
@@ -119,7 +134,8 @@ func (k *Knowledge) hasDistrict(referendum int) bool {
 func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, error) {
 	m, earlier, last := k.m, k.returns(row.Referendum, row.Town), k.latest(row.Referendum, row.Town)
 	if own := (shelf{row.Town.Office, row.Referendum}); k.books[own] != nil && k.registers[own].Unfinished {
-		return Draft{}, fmt.Errorf("the polls are open until %s, or later if they were extended", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))
+		return Draft{}, &Mistake{Kind: PollsOpen,
+			words: fmt.Errorf("the polls are open until %s, or later if they were extended", m.Local(m.Referenda[row.Referendum].PaperCloses).Format(time.RFC3339))}
 	}
 	registered, err := k.registeredFor(row, last)
 	if err != nil {
@@ -147,11 +163,13 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	case !recount && !stands:
 		return Draft{}, errors.New("two offices were handed different returns of it, so none counts. To say which figures hold, give --recount and a reason")
 	case !recount:
-		return Draft{}, fmt.Errorf("its return number %d says something else. To supersede that in public, give --recount and a reason", last.Revision)
+		return Draft{}, &Mistake{Kind: NeedsRecount, Known: uint64(last.Revision),
+			words: fmt.Errorf("its return number %d says something else. To supersede that in public, give --recount and a reason", last.Revision)}
 	}
 	if f.Unregistered() != row.Unregistered && f.Received <= f.Town.Electorate(m, f.Referendum)+m.Offices[f.Town.Office].Reserve {
-		return Draft{}, fmt.Errorf("%d ballots were received, and %d residents are registered for paper. If both are right, give %d as unregistered, and a reason",
-			f.Received, f.Registered, f.Unregistered())
+		return Draft{}, &Mistake{Kind: TooMany, Field: FieldReceived, Stated: f.Received, Known: f.Registered,
+			words: fmt.Errorf("%d ballots were received, and %d residents are registered for paper. If both are right, give %d as unregistered, and a reason",
+				f.Received, f.Registered, f.Unregistered())}
 	}
 	r, err := record.NewReturn(m, f)
 	if err != nil && f.Count != nil && f.Count.Ballots() > f.Received && !k.hasDistrict(f.Referendum) {
@@ -231,8 +249,15 @@ func explain(m *federation.Manifest, f record.Figures, err error) error {
 	if errors.Is(err, record.ErrBelowFloor) {
 		return fmt.Errorf("%w. Name a neighbour that they are counted with, or leave them unopened", err)
 	}
+	ballots := f.Received
 	for _, guest := range f.Guests {
-		err = fmt.Errorf("%w; it counts %d of %s", err, guest.Ballots, guest.Town.ID(m))
+		err, ballots = fmt.Errorf("%w; it counts %d of %s", err, guest.Ballots, guest.Town.ID(m)), ballots+guest.Ballots
+	}
+	switch {
+	case f.Count != nil && f.Count.Ballots() != ballots:
+		return &Mistake{Kind: WrongSum, Stated: f.Count.Ballots(), Known: ballots, words: err}
+	case f.Reason == "" && f.NeedsReason() != "":
+		return &Mistake{Kind: NeedsReason, Field: FieldReason, words: err}
 	}
 	return err
 }

@@ -147,7 +147,7 @@ func cannotAsk(id string, err error) error {
 		return fmt.Errorf("%s takes no return, since %w", id, err)
 	}
 	if errors.Is(err, api.ErrNotSealed) {
-		return fmt.Errorf("%s takes no return yet, since voting has not closed there", id)
+		return &Mistake{Kind: PollsOpen, words: fmt.Errorf("%s takes no return yet, since voting has not closed there", id)}
 	}
 	return fmt.Errorf("%s cannot be asked. If it has failed, hand the return to an office above it with --via: %w", id, err)
 }

@@ -155,7 +155,7 @@ func (f *fields) count(options []string) *record.PaperCount {
 
 func (f *fields) required(field string) uint64 {
 	if f.text(field) == "" {
-		f.fail("there is no figure for %q", field)
+		f.fail("%w", &Mistake{Kind: Missing, Field: field, words: fmt.Errorf("there is no figure for %q", field)})
 	}
 	return f.number(field)
 }

@@ -41,14 +41,21 @@ func ReadCards(books []string, only ...string) (Cards, error) {
 
 func (c Cards) add(path string, keep func(residents.Line) bool) error {
 	for row, err := range rowsOf(path, keep) {
+		if err == nil {
+			err = c.take(&row)
+		}
 		if err != nil {
 			return err
 		}
-		if other := c[row.Card]; other != nil && other.Key != row.Key {
-			return fmt.Errorf("%v and %v have the same card: %w", other, row, errChangedBook)
-		}
-		c[row.Card] = &row // a newcomer's row takes the place of that of her spare letter
 	}
+	return nil
+}
+
+func (c Cards) take(row *Row) error {
+	if other := c[row.Card]; other != nil && other.Key != row.Key {
+		return fmt.Errorf("%v and %v have the same card: %w", other, row, errChangedBook)
+	}
+	c[row.Card] = row // a newcomer's row takes the place of that of her spare letter
 	return nil
 }
 

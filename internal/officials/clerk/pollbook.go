@@ -141,6 +141,16 @@ func (b *PollBook) Find(id string) (Row, error) {
 	return b.Rows[i], nil
 }
 
+// WithKey returns the first row that has a key.
+func (b *PollBook) WithKey(key sig.PublicKey) (Row, bool) {
+	for i := range b.Rows {
+		if b.Rows[i].Key == key {
+			return b.Rows[i], true
+		}
+	}
+	return Row{}, false
+}
+
 // Residents returns the rows that have a name. Those of the reserve have none.
 func (b *PollBook) Residents() []Row {
 	return slices.DeleteFunc(slices.Clone(b.Rows), func(r Row) bool { return r.Name == "" })

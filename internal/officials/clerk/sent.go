@@ -21,6 +21,9 @@ import (
 	"referendum/record"
 )
 
+// SentSuffix follows a poll book's name in the usual one of its desk's record.
+const SentSuffix = ".sent"
+
 // A desk's record of what it sent has a line for each step of an order.
 const (
 	sentHeader = "referendum sent orders v1\n"

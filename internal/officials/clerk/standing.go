@@ -74,6 +74,33 @@ func (s *Standing) Ended() (record.Cause, bool) {
 	return s.Cancellations[len(s.Cancellations)-1].Cancel.Cause, true
 }
 
+// A State is where a resident stands in one referendum.
+type State string
+
+// The states.
+const (
+	HasVoted    State = "voted" // online
+	HasNoVote   State = "noVote"
+	IsOwedPaper State = "owed" // is registered for paper, and got no ballot in the vote that this one corrects
+	IsOnPaper   State = "paper"
+	HasNotVoted State = "notVoted"
+)
+
+// In returns the state of the resident of a row.
+func (s *Standing) In(m *federation.Manifest, row Row, referendum int) State {
+	switch id := m.Referenda[referendum].ID; {
+	case slices.Contains(s.Voted, id):
+		return HasVoted
+	case slices.Contains(s.NotAsked, id):
+		return HasNoVote
+	case slices.Contains(row.OwedIDs(m), id) && s.StillOwed(row) != "":
+		return IsOwedPaper
+	case slices.Contains(s.Paper, id):
+		return IsOnPaper
+	}
+	return HasNotVoted
+}
+
 // ReplacedBy reports whether the resident was given a credential of the reserve.
 func (s *Standing) ReplacedBy(credential sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Cancellations, func(o *record.Order) bool { return o.Cancel.Replacement == credential })

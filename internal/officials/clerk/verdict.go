@@ -26,53 +26,115 @@ const (
 // Verdicts lists every verdict.
 var Verdicts = []Verdict{Accept, Repeat, Partly, Refuse, Unknown}
 
+// A Fact is one reason for a verdict. The commands and the clerks' page each have their words for it.
+type Fact string
+
+// The facts.
+const (
+	unreadableLine Fact = "unreadableLine" // of a list
+	unreadable     Fact = "unreadable"
+	noSuchCard     Fact = "noSuchCard"
+	keyRefused     Fact = "keyRefused"
+	noAnswer       Fact = "noAnswer"
+	otherQuestions Fact = "otherQuestions"
+	registered     Fact = "registered"
+	repeated       Fact = "repeated"
+	votedOnline    Fact = "votedOnline"
+	pollsClosed    Fact = "pollsClosed"
+	secondCard     Fact = "secondCard"
+	secondCardAt   Fact = "secondCardAt" // whose detail is the desk that has accepted the first
+	wasReplaced    Fact = "replaced"
+	hasPaper       Fact = "hasPaper"
+	Cancelled      Fact = "cancelled" // whose detail is the cause
+	notIssued      Fact = "notIssued"
+)
+
+// Facts has the commands' words for each fact.
+var Facts = map[Fact]string{
+	unreadableLine: "line %s is unreadable: if it stands for an envelope, scan that card again",
+	unreadable:     "this is unreadable: scan the card again, or type the number below its barcode",
+	noSuchCard:     "the poll book has no such card",
+	keyRefused:     "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed",
+	noAnswer:       "set it aside, and read it again at this desk",
+	otherQuestions: "the letter is for other questions",
+	registered:     "votes on paper in ",
+	repeated:       "this tray was read before, and counts once in ",
+	votedOnline:    "has voted online",
+	pollsClosed:    "the paper polls have closed",
+	secondCard:     "SECOND CARD, unless this one was just read twice",
+	secondCardAt:   "SECOND CARD, since the desk %q has accepted one from another tray",
+	wasReplaced:    "this letter was reported lost, and has been replaced",
+	hasPaper:       "officials have handed out a paper ballot already",
+	Cancelled:      "the letter is cancelled, with the cause %q",
+	notIssued:      "the poll book is another office's, or no order has issued this letter of the reserve for it",
+}
+
+// A Finding is a fact about a card, or about its ballots in some referenda.
+type Finding struct {
+	Fact      Fact
+	Detail    string
+	Referenda []string // their ids
+}
+
+func (f Finding) why() string {
+	if f.Detail == "" {
+		return Facts[f.Fact]
+	}
+	return fmt.Sprintf(Facts[f.Fact], f.Detail)
+}
+
+// Bars reports whether the finding keeps the ballots of its referenda out of the box.
+func (f Finding) Bars() bool { return f.Referenda != nil && f.Fact != registered && f.Fact != repeated }
+
+func (f Finding) String() string {
+	if f.Bars() {
+		return fmt.Sprintf("no ballot for %s: %s", strings.Join(f.Referenda, ", "), f.why())
+	}
+	return f.why() + strings.Join(f.Referenda, ", ")
+}
+
 // Verdict returns what a clerk does with a card, and one line that says so.
 func (s *Scan) Verdict() (Verdict, string) {
-	verdict, why := s.judge()
+	verdict, findings := s.Findings()
 	who := s.Row.String()
 	if s.Row.ID == "" {
 		who = fmt.Sprintf("%.40q", s.Text)
 	}
-	return verdict, fmt.Sprintf("%-7s %s: %s", verdict, who, why)
+	var reasons []string
+	for _, f := range findings {
+		reasons = append(reasons, f.String())
+	}
+	return verdict, fmt.Sprintf("%-7s %s: %s", verdict, who, strings.Join(reasons, "; "))
 }
 
-func (s *Scan) judge() (Verdict, string) {
+// Findings returns what a clerk does with a card, and why. The ballots that count come first.
+func (s *Scan) Findings() (Verdict, []Finding) {
 	switch {
 	case s.Row.ID == "" && plainCard(s.Text) == "" && s.Line > 0:
-		return Unknown, fmt.Sprintf("line %d is unreadable: if it stands for an envelope, scan that card again", s.Line)
+		return Unknown, []Finding{{Fact: unreadableLine, Detail: fmt.Sprint(s.Line)}}
 	case s.Row.ID == "" && plainCard(s.Text) == "":
-		return Unknown, "this is unreadable: scan the card again, or type the number below its barcode"
+		return Unknown, []Finding{{Fact: unreadable}}
 	case s.Row.ID == "" && s.Err == nil:
-		return Refuse, "the poll book has no such card"
+		return Refuse, []Finding{{Fact: noSuchCard}}
 	case errors.Is(s.Err, api.ErrRefused):
-		return Unknown, "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed"
+		return Unknown, []Finding{{Fact: keyRefused}}
 	case s.Err != nil:
-		return Unknown, "set it aside, and read it again at this desk"
+		return Unknown, []Finding{{Fact: noAnswer}}
 	case len(s.Card) == 0:
-		return Refuse, "the letter is for other questions"
+		return Refuse, []Finding{{Fact: otherQuestions}}
 	}
-	var fresh, earlier, reasons []string
-	refused := map[string][]string{} // the referenda, by reason
+	all := []Finding{{Fact: registered}, {Fact: repeated}}
 	for _, id := range slices.Sorted(maps.Keys(s.Card)) {
-		switch fate := s.Card[id]; fate.Outcome {
-		case api.Registered:
-			fresh = append(fresh, id)
-		case api.Repeated:
-			earlier = append(earlier, id)
-		default:
-			refused[reason(fate)] = append(refused[reason(fate)], id)
+		fact, detail := factOf(s.Card[id])
+		i := slices.IndexFunc(all, func(f Finding) bool { return f.Fact == fact && f.Detail == detail })
+		if i < 0 {
+			i, all = len(all), append(all, Finding{Fact: fact, Detail: detail})
 		}
+		all[i].Referenda = append(all[i].Referenda, id)
 	}
-	if fresh != nil {
-		reasons = append(reasons, "votes on paper in "+strings.Join(fresh, ", "))
-	}
-	if earlier != nil {
-		reasons = append(reasons, "this tray was read before, and counts once in "+strings.Join(earlier, ", "))
-	}
-	for _, why := range slices.Sorted(maps.Keys(refused)) {
-		reasons = append(reasons, fmt.Sprintf("no ballot for %s: %s", strings.Join(refused[why], ", "), why))
-	}
-	return verdictOf(len(fresh), len(earlier), len(refused)), strings.Join(reasons, "; ")
+	slices.SortFunc(all[2:], func(a, b Finding) int { return strings.Compare(a.why(), b.why()) })
+	verdict := verdictOf(len(all[0].Referenda), len(all[1].Referenda), len(all[2:]))
+	return verdict, slices.DeleteFunc(all, func(f Finding) bool { return f.Referenda == nil })
 }
 
 func verdictOf(fresh, earlier, refused int) Verdict {
@@ -87,22 +149,26 @@ func verdictOf(fresh, earlier, refused int) Verdict {
 	return Partly
 }
 
-func reason(fate api.CardFate) string {
+func factOf(fate api.CardFate) (_ Fact, detail string) {
 	switch {
+	case fate.Outcome == api.Registered:
+		return registered, ""
+	case fate.Outcome == api.Repeated:
+		return repeated, ""
 	case fate.Outcome == api.VotedOnline:
-		return "has voted online"
+		return votedOnline, ""
 	case fate.Outcome == api.PollsClosed:
-		return "the paper polls have closed"
+		return pollsClosed, ""
 	case fate.Outcome == api.SecondCard && fate.Desk == "":
-		return "SECOND CARD, unless this one was just read twice"
+		return secondCard, ""
 	case fate.Outcome == api.SecondCard:
-		return fmt.Sprintf("SECOND CARD, since the desk %q has accepted one from another tray", fate.Desk)
+		return secondCardAt, fate.Desk
 	case fate.Cause == record.Lost:
-		return "this letter was reported lost, and has been replaced"
+		return wasReplaced, ""
 	case fate.Cause == record.Paper:
-		return "officials have handed out a paper ballot already"
+		return hasPaper, ""
 	case fate.Cause != "":
-		return fmt.Sprintf("the letter is cancelled, with the cause %q", fate.Cause)
+		return Cancelled, string(fate.Cause)
 	}
-	return "the poll book is another office's, or no order has issued this letter of the reserve for it"
+	return notIssued, ""
 }

@@ -55,10 +55,20 @@ func SignDocuments(m *federation.Manifest, signers Signers, file string, documen
 }
 
 func takeSignatures(m *federation.Manifest, documents []*record.Document, file string) error {
-	text, err := ParseFile(file, maxSignedFile, toUTF8)
+	_, err := ParseFile(file, maxSignedFile, func(text []byte) (struct{}, error) { return struct{}{}, TakeSignatures(m, text, documents...) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	return err
+}
+
+// ErrSaysOtherwise means that the first official has signed something else than the second has stated.
+var ErrSaysOtherwise = errors.New("it declares something else than this command does")
+
+// TakeSignatures gives some documents the signatures in the content of a file that [SignDocuments] has written.
+func TakeSignatures(m *federation.Manifest, file []byte, documents ...*record.Document) error {
+	text, err := toUTF8(file)
+	if err != nil {
 		return err
 	}
 	// Mail and editors change the ends of lines.
@@ -70,10 +80,10 @@ func takeSignatures(m *federation.Manifest, documents []*record.Document, file s
 	for _, d := range documents {
 		one, found := signed[d.Hash()]
 		if !found {
-			return fmt.Errorf("%s: it declares something else than this command does: %.2000q", file, body)
+			return fmt.Errorf("%w: %.2000q", ErrSaysOtherwise, body)
 		}
 		if err := d.TakeSignatures(m, []byte(one)); err != nil {
-			return fmt.Errorf("%s: %w", file, err)
+			return err
 		}
 	}
 	return nil

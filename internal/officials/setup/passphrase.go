@@ -111,6 +111,7 @@ func AskPassphrase(prompt string) (string, error) {
 		io.Writer
 	}{os.Stdin, os.Stderr}, "").ReadPassword(prompt)
 	if errors.Is(err, io.EOF) {
+		fmt.Fprint(os.Stderr, "\r\n")
 		err = errors.New("no passphrase was typed")
 	}
 	return passphrase, errors.Join(err, term.Restore(input, before))

@@ -20,7 +20,7 @@ func TestBuiltInTranslationsAreWhole(t *testing.T) {
 		must.Do(json.Unmarshal(file, &all))
 		return slices.Sorted(maps.Keys(all))
 	}
-	for _, site := range []string{"../page", "../results", "../../officials/letters"} {
+	for _, site := range []string{"../page", "../results", "../../officials/letters", "../../officials/clerkpage"} {
 		if got := slices.Sorted(maps.Keys(must.Get(texts.Read(os.DirFS(site), nil)))); !slices.Equal(got, []string{"de", "en", "fr", "it"}) {
 			t.Errorf("%s has the languages %v", site, got)
 		}

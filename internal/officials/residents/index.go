@@ -1,0 +1,89 @@
+package residents
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// mostQueryWords bounds the work of a search. Further words are ignored.
+const mostQueryWords = 8
+
+// A NameIndex finds names in a long list by the beginnings of their words.
+type NameIndex struct {
+	names   int
+	words   []string  // sorted, in each of their spellings
+	holders [][]int32 // for each word, the places of the names that have it
+}
+
+// NewNameIndex makes the index of a list.
+func NewNameIndex(names []string) *NameIndex {
+	holders := map[string][]int32{}
+	for place, name := range names {
+		both := spellings(name)
+		for _, spelt := range slices.Compact(both[:]) {
+			all := words(spelt)
+			if strings.ContainsAny(spelt, apostrophes) { // so that "odowd" finds O'Dowd too
+				all = append(all, words(without(spelt, isApostrophe))...)
+			}
+			for _, word := range all {
+				if list := holders[word]; list == nil || list[len(list)-1] != int32(place) {
+					holders[word] = append(list, int32(place))
+				}
+			}
+		}
+	}
+	x := &NameIndex{names: len(names), words: slices.Sorted(maps.Keys(holders))}
+	for _, word := range x.words {
+		x.holders = append(x.holders, holders[word])
+	}
+	return x
+}
+
+// Search returns the places of at most so many names, and how many there are in all, in which each word of the query begins
+// a word. Order, capitals and accents do not matter, and "Mueller" finds Müller. The more of the query's words a name has
+// whole, the earlier it comes, so that no Ann is lost among the Annas.
+func (x *NameIndex) Search(query string, most int) (places []int, total int) {
+	wanted := slices.Compact(slices.Sorted(slices.Values(words(query))))
+	if wanted = wanted[:min(len(wanted), mostQueryWords)]; len(wanted) == 0 {
+		return nil, 0
+	}
+	type score struct{ begun, whole uint8 } // how many of the query's first words a name has
+	scores := make([]score, x.names)
+	for nth, word := range wanted {
+		for _, whole := range []uint8{1, 0} {
+			both := spellings(word)
+			for _, spelt := range slices.Compact(both[:]) {
+				for _, holders := range x.holdersOf(spelt, whole == 1) {
+					for _, place := range holders {
+						if s := &scores[place]; int(s.begun) == nth {
+							s.begun, s.whole = s.begun+1, s.whole+whole
+						}
+					}
+				}
+			}
+		}
+	}
+	var ranks [mostQueryWords + 1][]int // the best first
+	for place, s := range scores {
+		if int(s.begun) == len(wanted) {
+			if rank := &ranks[s.begun-s.whole]; len(*rank) < most {
+				*rank = append(*rank, place)
+			}
+			total++
+		}
+	}
+	places = slices.Concat(ranks[:]...)
+	return places[:min(len(places), most)], total
+}
+
+// holdersOf returns those of one word, or of all words that begin with it.
+func (x *NameIndex) holdersOf(word string, whole bool) [][]int32 {
+	end := word + "\xff" // a byte that UTF-8 never has
+	if whole {
+		end = word + "\x00"
+	}
+	from, _ := slices.BinarySearch(x.words, word)
+	to, _ := slices.BinarySearch(x.words, end)
+	return x.holders[from:to]
+}
