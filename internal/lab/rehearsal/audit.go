@@ -35,6 +35,9 @@ func (r *run) audit(inTime, ctx context.Context, logs *check.Logs) (work report.
 		}
 	}
 	if inTime.Err() != nil {
+		if len(share)+len(visited) > 0 {
+			r.problem(fmt.Errorf("machine %d had no time left for its audit, so voters whom it counts as lost may only be unchecked", r.Machine))
+		}
 		failed = slices.Concat(share, visited, failed)
 	} else {
 		work = r.auditFully(inTime, share, logs)

@@ -10,9 +10,10 @@ import (
 const (
 	// named is how many of the last offices, and of those with the slowest voters, are listed.
 	named = 3
-	// An office has more work if it has muchWork times the median's voters. A machine is slow
-	// if a signature takes it slowPace times as long as the median, and busy from that share of its cores.
-	muchWork, slowPace, busyShare = 10, 1.25, 0.9
+	// An office has more work if it has muchWork times the median's voters. A machine is busy from busyShare of its cores.
+	muchWork, busyShare = 10, 0.9
+	// A machine is slow if a signature takes it slowPace times as long as the median, or its host has taken slowShare of its time since the opening.
+	slowPace, slowShare = 1.25, 0.3
 	// aftermath is for how many seconds a fault or an interruption that has ended may still hold up a step.
 	aftermath = 15
 )
@@ -115,6 +116,9 @@ func (c course) lookAtMachines(o *Office, from, to, usualPace float64, add func(
 	for _, machine := range o.Machines {
 		if busy := spent(from, to, c.traces[machine]).busy(); busy >= busyShare {
 			add("a busy machine", "%d, %.0f%%", machine, 100*busy)
+		}
+		if stolen := spent(min(from, 0), to, c.traces[machine]).Stolen; stolen >= slowShare {
+			add("a slow machine", "%d, %.0f%% stolen", machine, 100*stolen)
 		}
 		if pace := c.paces[machine]; pace > slowPace*usualPace {
 			add("a slow machine", "%d, %.1f times", machine, pace/usualPace)

@@ -69,6 +69,15 @@ func TestTheLastOfficeIsNamedWithWhatSetsItApart(t *testing.T) {
 	}
 }
 
+func TestAMachineWhoseHostTakesItsTimeIsSlow(t *testing.T) {
+	parts := []Part{{Trace: Trace{{At: 0, Cores: 1}, {At: 40, Cores: 1, Idle: 20, Stolen: 20}}}}
+	o := parts[0].Office(firstTown)
+	o.Machines, o.Steps[Closed] = []int{0}, closes+1
+	if tail := phaseOf(Make(town(), parts, figures.NewTally(), nil), "close logged").Tail; tail.Others["a slow machine"] != 1 {
+		t.Errorf("%+v", tail)
+	}
+}
+
 func TestTimeIsDividedWithinItsSpanAndByCores(t *testing.T) {
 	small := Trace{{At: 0, Cores: 1}, {At: 2, Cores: 1, Idle: 2}, {At: 4, Cores: 1, Idle: 2, Replicas: 2, User: 1, ForCore: 2}}
 	large := Trace{{At: 0, Cores: 3}, {At: 4, Cores: 3, Disk: 4, Stolen: 4}}
