@@ -12,3 +12,105 @@ The last runs at [full size](full-size.md) were of 0.9.0. They gave the total's 
 
 0.9.0 kept 58 machines of eight cores 70% busy, and collapsed on 40. So the smallest cluster that should answer these has about 88 for the servers.
 The voters get 52, since 45 were once saturated. There is one run, with a seed that has not been used.
+
+## The run
+
+It was of 9353c82b with [the timeline](../internal/lab/rehearsal/README.md#the-timeline) added, before any work on speed, and with seed 91107. It had the full size: 5,859 replicas on 88 virtual machines of eight AMD cores with IFMA, and 4.1 million voters on 52 more. It took 213 core-hours.
+
+**The run failed.** 91.1% voted, and the total came after 151 s. In 0.9.0 those were 99.9% and 31 s, on 58 machines.
+The machines' hosts took 17% of the servers' time, over 30% on 15 of them, and 64% on the worst. We did not record that for 0.9.0, so **the two runs do not show how much of the difference is ours.**
+The report also calls the run void, since 23 of the voters' machines were at some time over 90% busy while over 5% of their voters went unserved. So read it as one run of a federation in which a sixth of the machines are slow.
+
+## The table
+
+The job took **308.8 s** from the opening to the federal total. Its limit is **158.4 s**, of which 158 s are the scenario's fixed hours.
+Times are in seconds. The shares are of all 704 cores, from the 90% of the phase before to that of this one, and the rush's begin at the opening.
+
+| Phase, and what it counts from | Limit | Offices: half, 90%, last | Machines: half, 90%, last | Long tail | Computing | Kernel | Tunnel and others | Disk | Idle | Stolen | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Opening, from the command | 3 | 10.7, 12.8, 17.8 | 14.4, 16.5, 17.8 | 5.0 | 11% | 12% | 24% | 1% | 39% | 13% | **Slower machines,** for 148 of the last 196. M1518 was on machine 24, which had 45% stolen |
+| Rush, from last call | 1.0 | 2.0, 37.3, 185.9 | 82.5, 155.0, 185.9 | 148.6 | 18% | 14% | 16% | 3% | 32% | 17% | **Slower machines,** for 150 of the last 180, and 102 had an election. M0074, M0125 and M0089 each had replicas on both 77 and 79 |
+| Close logged, from the closing time | 0.03 | 4.0, 30.5, 144.0 | 61.1, 114.1, 144.0 | 113.6 | 12% | 10% | 16% | 2% | 44% | 16% | **Slower machines,** for 154 of the last 180. M0089's seal says that it was down from 75 to 119 s. It closed 114 s after its hard stop |
+| Last mix | 0.14 | 9.1, 37.5, 146.6 | 81.1, 129.6, 146.6 | 109.1 | 8% | 9% | 12% | 1% | 46% | 24% | 141 of the last 180 had closed late |
+| Sum recorded by the holders | 0.2 | 10.1, 38.7, 146.7 | 81.3, 131.4, 146.7 | 107.9 | 7% | 8% | 11% | 1% | 50% | 24% | 175 of the last 180 had mixed late |
+| Embargo over | 0.2 | 144.7, 144.7, 146.7 | 144.7, 144.8, 146.7 | 2.0 | 4% | 4% | 8% | 0% | 69% | 15% | **Waiting for others:** nearly all towns waited for M0089's close |
+| Count | 0.24 | 144.8, 145.0, 150.6 | 145.2, 145.3, 150.6 | 5.6 | 16% | 11% | 12% | 3% | 43% | 16% | **A slower machine:** M0125, on 59, 77 and 79, took 5.9 s where most took 0.1 s |
+| Seal | 0.26 | 144.8, 145.0, 150.6 | 145.2, 145.3, 150.6 | 5.6 | 13% | 10% | 11% | 3% | 48% | 16% | The same |
+| Provinces' totals | 0.30 | 145.1, 145.3, 150.7 | 145.3, 146.8, 150.7 | 5.4 | 7% | 6% | 9% | 1% | 63% | 14% | **Waiting for others:** P125 for M0125 |
+| Regions' totals | 0.33 | 145.4, 147.7, 150.8 | 145.4, 147.7, 150.8 | 3.0 | 4% | 3% | 7% | 0% | 74% | 12% | R05 for P125 |
+| Federal total | **0.37** | **150.8** | 150.8 | | 3% | 2% | 5% | 0% | 79% | 11% | For R05 |
+
+| Single requests | Limit | Typical | Slowest 1% |
+| --- | --- | --- | --- |
+| `service_s` | 0.44, and 1.0 for the slowest 1% | **1.30** | **never:** 326,277 of 3.7 million were not served |
+| The same, for those who came in the rush's first ten seconds at the full rate, and in its last | The same | 0.98, and 5.8 | never |
+| `service_faulted_s` | | 43.4 | never |
+| `leave_s` | 0.81 and 10.4, to fill batches | 2.88 | 96.6, of those who were served |
+
+A machine has finished once every office with a replica on it has. Each has about 67, so nearly every machine has one of the last tenth.
+"Kernel" is the kernel's time for the replicas. In a profile of machine 61 at the peak, 22% of that was sockets, 25% the disk, 36% waking and sleeping, and 17% the rest. So **sending** took about 4% of the cores there, and the tunnel that carries the packets 11% more.
+Of the replicas' whole CPU there, 26% was cryptography.
+
+**How the limits were counted.** They are calculations. A voter's is that of [the model](roofline.md) in which no office is ever late. The close's is its chain of steps at offices that have nothing else to do, with round trips of 4 and 20 ms, and 28 ms for each entry. The opening's is the replicas' own CPU in this run, spread over all cores.
+Neither the processors nor the disks set a limit. A voter needs about 1.2 ms of CPU with durable joins, so 30,000 a second need 36 of the 704 cores. The close's 270 CPU-seconds, as estimated from one machine, are 0.4 s of them.
+The replicas took 8.6 ms for each voter who came, which is seven times that floor.
+
+## The answers
+
+**1 and 2. The machines waited, and by our reading for the network.** Up to the 90% of the rush, the cores were idle for a third of the time and on disk for 3%. A turn waited 0.09 ms for its replica, a job 4.5 ms for a processor, and a sync took 3.4 ms.
+Voters who were served spent 17% of their wait on company, 46% until they were first called, which includes dialling, 6% on further runs, and 31% from their last call to the receipt.
+
+For each voter who came, the servers sent or took 200 packets, sent 56 kB, flushed a disk 4.2 times, and switched threads 240 times. Those figures include the redials.
+The tunnel took 11 µs for a packet, and on no machine did it get more than about one core. We infer that it carries some 90,000 packets a second. The mean machine offered it 68,000, which leaves no room for a host that takes a third.
+On such machines TCP sent up to 10% of its segments again, against under 1% on sound ones. The gates saw queues 85,000 times and losses only 95 times.
+
+**The trouble then fed itself.** Arrivals were level from 30 s on, yet the median service grew with every twenty seconds. Links timed out 41,000 times, and were dialled again. There were 835 elections for 196 killed leaders.
+558 gates dropped 42 million dials, four fifths of them for the network. Nine machines had under 30% stolen and still tipped over, among them 67 with 6%. Two minutes after the last arrival the servers still took half as many connections a second as at the peak.
+
+| Replicas on one of the 24 machines that had 30% stolen, or sent 2.5% again | Towns | Those with unserved voters | Close logged: half, 90%, last |
+| --- | --- | --- | --- |
+| none | 676 | 11 | 0.2, 24.4, 67.8 |
+| one | 760 | 33 | 4.1, 30.1, 83.7 |
+| two | 320 | 99 | 30.1, 60.7, 144.0 |
+| three | 44 | 26 | 35.8, 90.7, 135.5 |
+
+**3. One town holds all counts back.** After M0089 had closed, 90% of the towns sealed within a second, and 90% of the provinces within 1.3 s. So counting and adding up are near their limit, even when all do it at once. Behind that town stand three more delays.
+
+| Delay | Measured |
+| --- | --- |
+| A town whose leader is killed 0.1 s before the close makes that up, even if the next one leads 20 ms later | Four fifths of those 90 closed after 24 to 30 s. The built-in town does the same on an idle machine, so **no run of this scenario with this code can have its total in under 24 s** |
+| The last mix | It took the 703 towns that closed on time 3.7 s at the median and 11 s at the 90%, against a limit of 0.12 s. The cores were a third idle, and servers dialled each other six to eight times as often as in the rush. It is not traced further |
+| A wait of 3 to 6 s before the close | 265 towns had it, and most of their seals list no interruption. It is not traced |
+
+M0089 had one leader from 47 s after the closing time, and still needed 97 s to log the close, while the links to its followers broke again and again.
+
+**4. On certain machines.** The unserved were in 169 towns. The worst were M0011, M0013 and M0037, which each had a replica on a machine with over 35% stolen.
+The capital's three machines were sound, and it served 1,300 a second until its leader was killed. It then had 87 s of backlog and dropped 1.6 million dials, as [once in 0.9.0](full-size.md#the-second-try).
+
+## What the checker found
+
+No audited total was wrong, as far as the audit got. 2,034 sealed logs had exactly the counts that their voters meant. For six more, some voters' machines could not read the batches in time.
+The late total left the audit 30 s, so 312 of the 1,800 towns were not audited. All 365,416 voters whom the report calls `lost` were on machines that had not finished. **So the run does not show that every receipt is in the total.**
+
+| Violation | Trace |
+| --- | --- |
+| **11 punctual voters of M1732 are in no count, and its seal has no mark** | Its leader was on machine 46, which had 55% stolen. The link to one follower was down for most of the time from 21 s before last call until after the close. Those voters were told *unheard* 77 s after the close. Their histories were not kept, so we do not know whether they had reached that door |
+| 7,156 punctual voters of seven towns are in no count | Those seals say `cut-short`, and give their non-voters. The checker accepts only "could not count". In the histories that we read, dials went unanswered until after the hard stop. At M0752 no gate dropped any, so that town saw little of it |
+| 37,753 voters never had an answer | Those whose histories we read were at towns on the slowest machines, and still dialling when the time ran out |
+| Two voters of M0667 were listed as not served, with time to spare | They ran on a voters' machine that had collapsed |
+| M1282 said that it could not count, and the checker saw no cause | Its seal says that it was down from 1 to 12 s after the closing time |
+
+The run also showed two faults of the rehearsal, which are mended. A machine whose voters had used up all the time skipped its audit without saying so. And the timeline judged a machine's speed only by a signature, which takes no longer when the host steals time.
+
+## Wrong guesses
+
+- We sized the cluster by CPU, and the cores were a third idle. Stolen time and, by our reading, packets were the limit.
+- We expected the count of 1,800 towns at once to be slow. It took 0.3 s.
+- We kept only a sample of the unserved voters' histories, and the one town that mattered most was not in it.
+
+## What follows
+
+1. **Send fewer packets for each voter.** That is what runs out first here, and each redial and repeated message adds to it when there is least room.
+2. **Let an overload end.** A slow machine should cost its own offices time, and they should recover once it does. Leaders could move off such a machine, and gates should open when the crowd has gone.
+3. **Shorten the close's tail,** since the embargo makes it everybody's: first the 24 s after a leader's death, then the last mix, then a close that misses its hard stop.
+4. Only then does less CPU for a voter shorten any wait on this hardware.
