@@ -94,7 +94,7 @@ The late total left the audit 30 s, so 312 of the 1,800 towns were not audited. 
 
 | Violation | Trace |
 | --- | --- |
-| **11 punctual voters of M1732 are in no count, and its seal has no mark** | Its leader was on machine 46, which had 55% stolen. The link to one follower was down for most of the time from 21 s before last call until after the close. Those voters were told *unheard* 77 s after the close. Their histories were not kept, so we do not know whether they had reached that door |
+| **11 punctual voters of M1732 are in no count, and its seal has no mark** | Its leader was on machine 46, which had 55% stolen. The link to one follower was down for most of the time from 21 s before last call until after the close. Those voters were told *unheard* 77 s after the close. Their histories were not kept, so we do not know whether they had reached that door. In the simulator, a door that is cut from its leader in that way gave the same result |
 | 7,156 punctual voters of seven towns are in no count | Those seals say `cut-short`, and give their non-voters. The checker accepts only "could not count". In the histories that we read, dials went unanswered until after the hard stop. At M0752 no gate dropped any, so that town saw little of it |
 | 37,753 voters never had an answer | Those whose histories we read were at towns on the slowest machines, and still dialling when the time ran out |
 | Two voters of M0667 were listed as not served, with time to spare | They ran on a voters' machine that had collapsed |
