@@ -44,7 +44,7 @@ func (c *peerConn) tellAmendments() {
 		return
 	}
 	for _, list := range encodeInPieces(m, all[c.told:]) {
-		head := messageHead(Message{host.KindAmendments, list})
+		head := messageHead(Message{host.KindAmendments, list}, false)
 		c.queue(parcel{head: head[:], body: list, urgent: true})
 	}
 	c.told = len(all)

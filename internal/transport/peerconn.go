@@ -20,6 +20,11 @@ const (
 	// headSize is that of a message's kind and 32-bit length. A head of zeros
 	// is a sign of life, which is sent only when one is owed.
 	headSize = 5
+	// answerBit, in a head's length, marks an answer: a short message between offices that stands in for a sign of life.
+	// Like a sign it asks for none in return. If it is lost, the peer that was waiting for it ends the connection.
+	answerBit = 1 << 31
+	// longestAnswer fits in a packet, so nobody follows it on its way.
+	longestAnswer = 1024
 
 	maxTogether = 256 // messages handed over in one call
 )
@@ -63,27 +68,38 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 	return c
 }
 
-func messageHead(m Message) (head [headSize]byte) {
+func messageHead(m Message, isAnswer bool) (head [headSize]byte) {
+	size := uint32(len(m.Body))
+	if isAnswer {
+		size |= answerBit
+	}
 	head[0] = byte(m.Kind)
-	binary.BigEndian.PutUint32(head[1:], uint32(len(m.Body)))
+	binary.BigEndian.PutUint32(head[1:], size)
 	return head
+}
+
+func parseHead(head []byte) (kind host.Kind, size int, isAnswer bool) {
+	word := binary.BigEndian.Uint32(head[1:])
+	return host.Kind(head[0]), int(word &^ answerBit), word&answerBit != 0
 }
 
 // send queues a message. No rush of voters' frames is to unseat a leader, or to hold up a commit or a receipt.
 func (c *peerConn) send(m Message) {
 	c.tellAmendments()
-	if c.long != nil && !c.long.depart(m) {
+	isAnswer := c.long != nil && len(m.Body) <= longestAnswer && c.owes.Load()
+	if c.long != nil && !isAnswer && !c.long.depart(m) {
 		c.expected.CompareAndSwap(0, 1) // or a peer that died over the last copy would never be found out
 		return
 	}
-	head := messageHead(m)
+	head := messageHead(m, isAnswer)
 	c.queue(parcel{
 		head: head[:], body: m.Body, herald: c.long != nil && len(m.Body) > recordSize,
 		urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindWitness,
 	})
 	c.wrote.Store(true)
-	c.owes.Store(false)
-	c.expected.CompareAndSwap(0, 1)
+	if c.owes.Store(false); !isAnswer {
+		c.expected.CompareAndSwap(0, 1)
+	}
 }
 
 func (c *peerConn) pulse() {
@@ -93,19 +109,20 @@ func (c *peerConn) pulse() {
 	}
 	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
 		c.fail(errSilent)
-	} else if !c.wrote.Swap(false) && c.owes.Swap(false) {
+	} else if !c.wrote.Swap(false) && c.owes.Load() {
 		c.sign()
 	}
 }
 
 // sign sends a message of kind zero, which asks for no answer.
 func (c *peerConn) sign(body ...byte) {
+	c.owes.Store(false)
 	c.queueSign(body...)
 	_ = c.Flush() // the reader reports a failure
 }
 
 func (c *peerConn) queueSign(body ...byte) {
-	head := messageHead(Message{Body: body})
+	head := messageHead(Message{Body: body}, false)
 	c.queue(parcel{head: head[:], body: body, urgent: true})
 }
 
@@ -142,7 +159,6 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 		case m.Kind == host.KindAmendments:
 			c.takeAmendments(m.Body)
 		case m.Kind != 0:
-			c.owes.Store(true)
 			messages = append(messages, m)
 		case c.long != nil:
 			c.long.takeSign(m.Body)
@@ -156,25 +172,28 @@ func (c *peerConn) read(limit int, receive func([]Message)) error {
 }
 
 // beginBody is called between a message's head and its body, and end, unless nil, after the body.
-func (c *peerConn) beginBody(m Message) (end func()) {
-	if c.inBody = true; c.long == nil || len(m.Body) < longMessage || m.Kind == host.KindAmendments {
+func (c *peerConn) beginBody(m Message, isAnswer bool) (end func()) {
+	if m.Kind != 0 && m.Kind != host.KindAmendments && !isAnswer {
+		c.owes.Store(true)
+	}
+	if c.inBody = true; c.long == nil || isAnswer || len(m.Body) < longMessage || m.Kind == host.KindAmendments {
 		return nil
 	}
 	return c.long.arrive(m.Kind)
 }
 
-func readMessage(source *bufio.Reader, limit int, begin func(Message) (end func())) (Message, error) {
+func readMessage(source *bufio.Reader, limit int, begin func(m Message, isAnswer bool) (end func())) (Message, error) {
 	head, err := source.Peek(headSize)
 	if err != nil {
 		return Message{}, err
 	}
-	kind, size := host.Kind(head[0]), int64(binary.BigEndian.Uint32(head[1:]))
-	if size > int64(limit) {
+	kind, size, isAnswer := parseHead(head)
+	if size > limit {
 		return Message{}, fmt.Errorf("the peer sent a message of %d bytes, over the limit of %d", size, limit)
 	}
 	_, _ = source.Discard(headSize) // they are buffered
 	m := Message{kind, make([]byte, size)}
-	if end := begin(m); end != nil {
+	if end := begin(m, isAnswer); end != nil {
 		defer end()
 	}
 	_, err = io.ReadFull(source, m.Body)
@@ -187,5 +206,6 @@ func holdsMessage(source *bufio.Reader) bool {
 		return false
 	}
 	head, _ := source.Peek(headSize)
-	return int64(source.Buffered()-headSize) >= int64(binary.BigEndian.Uint32(head[1:]))
+	_, size, _ := parseHead(head)
+	return source.Buffered()-headSize >= size
 }

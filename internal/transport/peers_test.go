@@ -327,11 +327,15 @@ func FuzzPeerMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var again []byte
 		for source := bufio.NewReader(bytes.NewReader(input)); ; {
-			m, err := readMessage(source, 100, func(Message) func() { return nil })
+			var isAnswer bool
+			m, err := readMessage(source, 100, func(_ Message, marked bool) func() {
+				isAnswer = marked
+				return nil
+			})
 			if err != nil {
 				break
 			}
-			head := messageHead(m)
+			head := messageHead(m, isAnswer)
 			again = append(append(again, head[:]...), m.Body...)
 		}
 		if !bytes.HasPrefix(input, again) {

@@ -130,3 +130,33 @@ func TestALinkHasLongerToAnswerWhileTheLineIsSlow(t *testing.T) {
 		t.Error("it is never given up")
 	}
 }
+
+func TestBetweenOfficesAQuestionNeedsASignOfLifeAndItsAnswerNone(t *testing.T) {
+	n := newNetwork(t, federationtest.Flat(40))
+	far := federation.ReplicaID{Office: n.Manifest.Top}
+	a := n.peer(first)
+	for to, answersAreQuiet := range map[federation.ReplicaID]bool{far: true, second: false} {
+		b := n.peer(to)
+		say := func(from, other *testPeer, at federation.ReplicaID, size int, wantsSign bool) {
+			t.Helper()
+			from.send(at, randomBytes(size))
+			sender := await(t, other.arrivals).from
+			if owes := other.link(route{peer: sender}).newest().owes.Load(); owes != wantsSign {
+				t.Errorf("after %d bytes to %v, a sign of life is owed: %v", size, at, owes)
+			}
+		}
+		say(a, b, to, 1, true)
+		say(b, a, first, 1, !answersAreQuiet)
+		if expects := b.link(route{peer: first}).newest().expected.Load() != 0; expects == answersAreQuiet {
+			t.Errorf("after its answer, %v expects a sign of life: %v", to, expects)
+		}
+		say(b, a, first, 1, true)                        // which answers nothing
+		say(a, b, to, longestAnswer+1, !answersAreQuiet) // the word that it has arrived is one
+	}
+}
+
+func (l *link) newest() *peerConn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current
+}
