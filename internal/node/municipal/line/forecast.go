@@ -69,9 +69,12 @@ func (f *forecast) ceiling(now time.Time) float64 {
 	return rate
 }
 
-// margin returns by how many standard deviations a forecast must exceed the need, for a wait to begin. The longer a
-// wait, the more it costs if it is in vain. So the margin is a half for 4 s or less, and grows to two for 10 s or more.
-func margin(wait time.Duration) float64 { return min(max(wait.Seconds()-2, 2), 8) / 4 }
+// A wait of up to shortWait costs little if it is in vain, so it may be less likely to end in a batch.
+const shortWait = 4 * time.Second
+
+// margin returns by how many standard deviations a forecast must exceed the need, for a wait to begin.
+// It is 0.5 for a short wait, and grows to 2.5 for one of 10 s or more.
+func margin(wait time.Duration) float64 { return 0.5 + min(max(wait-shortWait, 0).Seconds()/3, 2) }
 
 // expect returns how many arrivals the coming span will likely bring at least, and may at most, if a share of them count.
 func (f *forecast) expect(now time.Time, span time.Duration, share float64) (least, most int) {
@@ -79,12 +82,16 @@ func (f *forecast) expect(now time.Time, span time.Duration, share float64) (lea
 		return 0, 0
 	}
 	latest := forecast{times: f.times[len(f.times)-burst:]}
-	mean := max(min(f.rate(now), f.ceiling(now)), burstBelieved*latest.rate(now)) * span.Seconds() * share
+	rate, ceiling, hope := f.rate(now), f.ceiling(now), float64(caution)
+	if ceiling < rate && span > shortWait { // arrivals have fallen off, so a long wait no longer gets the benefit of the doubt
+		hope = 0
+	}
+	mean := max(min(rate, ceiling), burstBelieved*latest.rate(now)) * span.Seconds() * share
 	deviation, deviations := f.deviation(mean), margin(span)
 	if len(f.times) < remembered { // the day's first arrivals are usually followed by more
 		deviations = max(deviations/2, margin(0))
 	}
-	return int(max(mean-deviations*deviation, 0)), int(mean + caution*deviation)
+	return int(max(mean-deviations*deviation, 0)), int(mean + hope*deviation)
 }
 
 // deviation returns that of a number of arrivals. The variance is Poisson's, plus that of a rate estimated from so few.

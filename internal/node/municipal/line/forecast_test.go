@@ -24,3 +24,13 @@ func TestAForecastNoticesWithinTwoSecondsThatARushHasEnded(t *testing.T) {
 		t.Errorf("after 2 s at one a second it still hopes for %d in %v", most, left)
 	}
 }
+
+func TestAPauseAfterACrowdEndsNoWait(t *testing.T) {
+	var f forecast
+	for i := range remembered {
+		f.observe(time.Time{}.Add(time.Duration(i) * time.Second / 50))
+	}
+	if least, _ := f.expect(time.Time{}.Add(4*time.Second), 10*time.Second, 1); least < 35 {
+		t.Errorf("3 s after a crowd it expects only %d in 10 s", least)
+	}
+}
