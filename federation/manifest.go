@@ -172,8 +172,8 @@ func (x Mixing) withDefaults() Mixing {
 	return x
 }
 
-// DefaultMixing returns the policy to use unless there is a reason not to. It leaves
-// Largest for [Draft.Freeze] to work out from the batch and the floor.
+// DefaultMixing returns the policy to use unless there is a reason not to. It leaves Largest for [Draft.Freeze] to work
+// out from the batch and the floor. An organiser's plan has defaults of its own for the patience and for last call.
 func DefaultMixing() Mixing {
 	return Mixing{Batch: 100, Floor: 30, Patience: 10 * time.Second, LastCall: 8 * time.Second, Overtime: 10 * time.Minute}
 }

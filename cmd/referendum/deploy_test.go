@@ -87,7 +87,7 @@ func (d *deployment) freeze(testFor, voteFor time.Duration) {
 	d.write("plan.toml", fmt.Sprintf(`version = 4
 name = "Lanvale"
 time_zone = "UTC"
-mixing = { last_call = %q, overtime = %q }
+mixing = { patience = "10s", last_call = %q, overtime = %q }
 small_rolls = { online_percent = 90 }
 test = { opens = %s, closes = %s }
 referendum = [{ id = "rail", question = "Rail?", district = "LV", options = ["yes", "no"], opens = %s, closes = %s }]
