@@ -73,8 +73,8 @@ func (f *forecast) ceiling(now time.Time) float64 {
 const shortWait = 4 * time.Second
 
 // margin returns by how many standard deviations a forecast must exceed the need, for a wait to begin.
-// It is 0.5 for a short wait, and grows to 2.5 for one of 10 s or more.
-func margin(wait time.Duration) float64 { return 0.5 + min(max(wait-shortWait, 0).Seconds()/3, 2) }
+// It is 0.5 for a short wait, and grows to 2 for one of 10 s or more.
+func margin(wait time.Duration) float64 { return 0.5 + min(max(wait-shortWait, 0).Seconds()/4, 1.5) }
 
 // expect returns how many arrivals the coming span will likely bring at least, and may at most, if a share of them count.
 func (f *forecast) expect(now time.Time, span time.Duration, share float64) (least, most int) {
