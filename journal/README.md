@@ -39,6 +39,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [close-by-gaps](close-by-gaps.md) | One list of interruptions, one rule for when the doors shut, and what no rule can mend | Current |
+| [faint-signs](faint-signs.md) | Which weak signs of an outage an office believes, and why silence alone is none | Current |
 | [guestbook](guestbook.md) | Joins are kept by a majority of the replicas, outside the log, and a majority seconds the close | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Superseded in part: [close-by-gaps](close-by-gaps.md) made it twelve |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
@@ -175,5 +176,5 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [ci](ci.md) | Lanes side by side, what each costs, and every failure in one run | Current |
 | [majority-reads](majority-reads.md) | Three kinds of read from an office's replicas | Current |
 | [narrow-links](narrow-links.md) | Rehearsing links that are short of packets, and keeping the leader to its share | Current |
-| [waits-in-vain](waits-in-vain.md) | Noticing sooner that a rush has ended, and the default patience | Modelled, and not merged. Its code is a patch beside it |
+| [waits-in-vain](waits-in-vain.md) | Noticing sooner that a rush has ended, and the default patience | Current |
 | [waiting-room](waiting-room.md) | A signed sheet of turns that any cache can serve, against the gate and an usher | Not landed; a patch |
