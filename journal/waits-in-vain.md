@@ -1,7 +1,5 @@
 # Waits in vain
 
-**This is built and not merged.** Its code and its model are in [waits-in-vain.patch](waits-in-vain.patch). It loses votes in tests of the close, so [that must be mended first](#what-failed).
-
 ## The problem
 
 A voter waits for a batch only if one is likely, and otherwise lodges. Whoever waits and then lodges after all has waited *in vain*. In provinces of small towns those are the slowest 1%, and they put the p99 of the service at 5 to 9 s on an idle machine.
