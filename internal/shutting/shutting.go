@@ -32,6 +32,9 @@ type Rule struct {
 	// Farthest is the longest round trip that the office has seen of a voter. It can only make
 	// the office wait longer, so an auditor leaves it out.
 	Farthest time.Duration
+	// Led is since when the leader has led, and so knows every voter for whom the office may be waiting. Trouble
+	// that began earlier always counts. That too can only make the office wait longer, and an auditor leaves it out.
+	Led time.Duration
 	// Lenient gives a report as long at a calm office as at any other. Manifests before version 6
 	// need that, because their closing times were chosen with that wait in mind.
 	Lenient bool
@@ -64,8 +67,13 @@ func (r Rule) Judge(list List) Verdict {
 	back := LongAgo          // when one on an ordinary line has got through
 	allHeard := false
 	for at, i := range list {
+		// An office that goes down behind shut doors keeps out nobody whom it would have let in. It is open only
+		// for voters whom it has met, and its leader waits for those by name. A full door may have held somebody since before they shut.
+		if i.From > max(r.Closes, madeUp, r.Led) && !slices.ContainsFunc(list[at:], func(later Interruption) bool { return later.Cause == Full }) {
+			break
+		}
 		// Once every punctual voter has got in, what voters show is only about latecomers. But the office's own
-		// trouble always counts, and so does a cut that is in the way of those who come back from such trouble.
+		// trouble still counts, and so does a cut that is in the way of those who come back from such trouble.
 		allHeard = allHeard || i.From >= madeUp
 		meets := func(later Interruption) bool { return later.Cause.IsKnown() && later.From < i.Back(r.Office) }
 		if i.Cause == Reported && allHeard || i.Cause == CutOff && i.From >= madeUp && !slices.ContainsFunc(list[at:], meets) {

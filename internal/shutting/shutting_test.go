@@ -28,6 +28,8 @@ func TestWhenTheDoorsShut(t *testing.T) {
 		"an outage over last call":               {small, short, List{{Down, -4 * sec, 6 * sec}}, 30 * sec, 30 * sec},
 		"the same with the usual times":          {small, usual, List{{Down, -4 * sec, 6 * sec}}, usual, 30 * sec},
 		"a failover at the closing time":         {small, usual, List{{Down, usual, usual}}, usual + 24*sec, usual + 24*sec},
+		"a stall behind shut doors":              {small, short, List{{Down, short + sec, short + 2*sec}}, short, 5 * sec},
+		"one before they have shut":              {small, short, List{{Down, -4 * sec, 6 * sec}, {Down, 29 * sec, 30 * sec}}, 54 * sec, 54 * sec},
 		"a large office is full":                 {large, short, List{{Full, 0, 3 * sec}}, 37 * sec, 37 * sec},
 		"voters are cut off for long":            {small, usual, List{{CutOff, -sec, 900 * sec}}, 919200 * time.Millisecond, 919200 * time.Millisecond},
 		"only latecomers are":                    {small, usual, List{{CutOff, 5 * sec, 900 * sec}}, usual, 5 * sec},
@@ -47,19 +49,28 @@ func TestWhenTheDoorsShut(t *testing.T) {
 	}
 }
 
+func TestANewLeaderMakesUpForTroubleBehindShutDoors(t *testing.T) {
+	if v := (Rule{Office: small, Closes: 8 * sec, Led: 10 * sec}).Judge(List{{Down, 9 * sec, 10 * sec}}); v.Shuts != 34*sec {
+		t.Errorf("%+v", v)
+	}
+}
+
 func TestAReportHasItsOldLimitUnderAnEarlierManifest(t *testing.T) {
 	if v := (Rule{Office: small, Closes: 600 * sec, Lenient: true}).Judge(List{{Reported, -sec, 900 * sec}}); v.Shuts != 700*sec {
 		t.Errorf("%+v", v)
 	}
 }
 
-// Whatever the order in which they come, no interruption shortens a wait, each of the office's own gets its
-// whole way back, reports cost a limited time, and the list stays short and in order.
+// Whatever the order in which they come, no interruption shortens a wait, each of the office's own gets its whole way
+// back unless the leader saw it begin behind shut doors, reports cost a limited time, and the list stays short and in order.
 func TestAnInterruptionCanOnlyAddTime(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	upTo := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
 	for range 10_000 {
-		rule := Rule{Office: timing.Office{Replicas: 3, Large: rng.IntN(2) == 0}, Closes: upTo(3 * time.Minute)}
+		rule := Rule{Office: timing.Office{Replicas: 3, Large: rng.IntN(2) == 0}, Closes: upTo(3 * time.Minute), Led: time.Hour}
+		if rng.IntN(2) == 0 {
+			rule.Led = upTo(4 * time.Minute)
+		}
 		var list List
 		span, longest := time.Minute<<rng.IntN(5), sec<<rng.IntN(7)
 		back, lastSure, before := LongAgo, LongAgo, rule.Judge(nil)
@@ -67,7 +78,7 @@ func TestAnInterruptionCanOnlyAddTime(t *testing.T) {
 			from := upTo(span) - time.Minute
 			i := Interruption{Cause: Cause(rng.IntN(len(Causes))), From: from, To: from + upTo(longest)}
 			list = list.With(i, rule.Office)
-			if i.Cause.IsKnown() {
+			if i.Cause == Full || i.Cause == Down && i.From <= max(before.Shuts, before.MadeUp, rule.Led) {
 				back = max(back, i.Back(rule.Office))
 			}
 			for _, listed := range list {

@@ -56,6 +56,7 @@ export function judge(office, closes, interruptions) {
   let [allHeard, limit] = [false, doubt];
   const isKnown = (/** @type {string} */ cause) => cause === "down" || cause === "full";
   for (const [at, { cause, from, to }] of interruptions.entries()) {
+    if (from > Math.max(closes, madeUp) && !interruptions.slice(at).some((later) => later.cause === "full")) break;
     allHeard ||= from >= madeUp;
     const meetsTrouble = interruptions.slice(at).some((later) => isKnown(later.cause) && later.from < to + wayBack(office, to - from));
     if ((cause === "reported" && allHeard) || (cause === "cut-off" && from >= madeUp && !meetsTrouble)) continue;

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
+	"referendum/record"
 	"referendum/voter"
 )
 
@@ -218,4 +219,40 @@ func TestAVoterWhomNoDoorCanDateLeavesANotice(t *testing.T) {
 	s.Pass(time.Minute)
 	expectAccountedFor(t, s, s.Voters)
 	expectRefusal(t, v, 0, protocol.Unheard)
+}
+
+// All towns begin to mix at the closing time, and a machine that is short of processors then stands still. A town that
+// is open only for a voter who has just come back owes that time to her alone. If she stays away, she gets a whole way back.
+func TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ away, closedBy time.Duration }{
+		"she stays": {0, 5 * sec}, "she is back later": {18 * sec, 22 * sec},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTown(t, 1, 200, townCloses)
+			s.FillPool(leaf, 0, sec)
+			last := arriving(s, townLastCall-3*sec, 300*time.Millisecond)
+			leaveWithTicket(s, last, townCloses-950*time.Millisecond)
+			editLodgements(s, func(e *voter.Effect) {
+				if s.Now() < townCloses+50*time.Millisecond {
+					e.Action = 0
+				}
+			}, last)
+			if passUntil(s, townCloses+50*time.Millisecond); last.Done || s.Seal(leaf, 0) != nil {
+				t.Fatal("the town does not wait for her")
+			}
+			each(s.Offices[leaf], func(m *world.Machine) { s.After(sec, m.Pause()) })
+			if c.away != 0 {
+				last.Returns = c.away
+				last.Vanish()
+			}
+			expectSaved(t, s, s.Voters)
+			expectClosedBy(t, s, 0, townCloses+c.closedBy)
+			if seal := s.Seal(leaf, 0); !slices.ContainsFunc(seal.Evening.Interruptions, func(i record.Interruption) bool {
+				return i.To.Sub(federationtest.Opens) > townCloses
+			}) {
+				t.Errorf("the seal lists only %v", seal.Evening)
+			}
+		})
+	}
 }

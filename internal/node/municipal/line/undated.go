@@ -68,14 +68,14 @@ func (l *Line) loseUndated(from, index int) {
 	}
 }
 
-// awaitsDate reports whether a door still has such a voter for a lane, or one who seemed punctual may be on the way back.
-func (l *Line) awaitsDate(lane int) bool {
+// awaitedDate reports whether at some time, or since, a door had such a voter for a lane, or one who seemed punctual may have been on the way back.
+func (l *Line) awaitedDate(lane int, since time.Duration) bool {
 	for index, u := range l.undated {
 		wait := timing.Reach
 		if l.inTime(u.first).Has(lane) {
 			wait = l.wayBack(u.first)
 		}
-		if l.Host.Now() < u.seen+wait && (u.met & l.mayCast(index) &^ l.outstayed()).Has(lane) {
+		if since < u.seen+wait && (u.met & l.mayCast(index) &^ l.outstayed()).Has(lane) {
 			return true
 		}
 	}
