@@ -13,8 +13,8 @@ import (
 	"referendum/record"
 )
 
-// warmAhead is how long before a close a replica opens its link to the parent,
-// so that no handshake stands between the close and the total.
+// warmAhead is how long before a close a replica opens its links to the parent's replicas, so that no
+// handshake stands between the close and the total. The seal needs one of them, and package embargo needs all.
 const warmAhead = 3 * time.Second
 
 // A Publisher turns the seals that its replica has computed into signed ones,
@@ -200,8 +200,14 @@ func (p *Publisher) planWarming() {
 		left := closes.Sub(p.host.Wall())
 		if left > 0 && p.goesUp(referendum) && !planned[closes.Unix()] {
 			planned[closes.Unix()] = true
-			p.host.After(max(left-warmAhead, 0), func() { p.push(p.self.Replica, record.Filling{}) })
+			p.host.After(max(left-warmAhead, 0), p.warm)
 		}
+	}
+}
+
+func (p *Publisher) warm() {
+	for target := range p.m.Offices[p.office().Parent].Replicas {
+		p.push(target, record.Filling{})
 	}
 }
 
