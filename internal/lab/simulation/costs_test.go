@@ -26,8 +26,8 @@ func TestWhatAVoterCosts(t *testing.T) {
 	}{
 		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 84},
 		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.4, 4.1},
-		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 22, 242},
-		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.2, 3.1, 12.2},
+		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 19.5, 236},
+		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.2, 2.9, 11.6},
 	} {
 		t.Run(each.name, func(t *testing.T) {
 			const from = 10 * sec

@@ -107,13 +107,9 @@ func (r *Replica) firstAck(peer int, index uint64) (witness.SignedAck, bool) {
 }
 
 // noteMajority tells the keepers of the furthest head that a majority has signed, if that is
-// news. This replica itself signs up to the given index.
+// worth a note. This replica itself signs up to the given index.
 func (r *Replica) noteMajority(own uint64) {
-	t := &r.consent
-	var news uint64
-	if told := r.panel.told; told.Term == t.term {
-		news = told.Index + 1
-	}
+	t, news := &r.consent, r.firstWorthANote()
 	var indexes []uint64
 	for _, acks := range t.acks {
 		for _, ack := range acks.from(news) {

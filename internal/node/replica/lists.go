@@ -29,7 +29,6 @@ func (r *Replica) settleLists() {
 		return
 	}
 	if err := r.node.Propose(next.Entry(r.certified.Certificate)); err == nil {
-		r.pace.unhurried = 0
 		r.handleReady()
 		r.writeLog()
 	}

@@ -18,30 +18,51 @@ type pace struct {
 	brisk      bool
 	tickAt     time.Duration // when Raft's next heartbeat is due
 
-	unhurried uint64        // how many entries at the log's end were proposed so, and have no note
+	proposed  uint64        // the index of the last entry, which Raft may not have handed over yet
+	unhurried []uint64      // the indexes of those that were proposed so, and have no note
 	noteBy    time.Duration // when the witnesses are to hear of them
 }
 
-// putOffNote notes an unhurried proposal.
-func (r *Replica) putOffNote() {
-	if r.pace.unhurried == 0 {
-		r.pace.noteBy = r.host.Now() + timing.Unwitnessed
+// noteProposal follows each entry of the machine's that Raft has taken.
+func (r *Replica) noteProposal(unhurried bool) {
+	p := &r.pace
+	if p.proposed = max(p.proposed, r.log.History().Last().Index) + 1; !unhurried {
+		r.quicken()
+		return
 	}
-	r.pace.unhurried++
+	if len(p.unhurried) == 0 {
+		p.noteBy = r.host.Now() + timing.Unwitnessed
+	}
+	p.unhurried = append(p.unhurried, p.proposed)
 }
 
-// noted is told of a note. Unhurried entries that lie beyond it go on waiting.
-func (r *Replica) noted(index uint64) {
-	r.pace.unhurried = min(r.pace.unhurried, r.log.History().Last().Index-index)
+// firstAwaited returns the first index beyond the last note that is not that of an unhurried entry.
+func (r *Replica) firstAwaited() uint64 {
+	next := r.panel.told.Index + 1
+	for _, index := range r.pace.unhurried {
+		if index == next {
+			next++
+		}
+	}
+	return next
+}
+
+// firstWorthANote returns how far a leader's next note must reach. Each costs the keepers a
+// sync, so unhurried entries wait for the one behind them, even if a majority has signed them long since.
+func (r *Replica) firstWorthANote() uint64 {
+	switch p := &r.pace; {
+	case r.panel.told.Term != r.consent.term:
+		return 0
+	case len(p.unhurried) == 0 || r.host.Now() >= p.noteBy || r.missesPeer():
+		return r.panel.told.Index + 1
+	default:
+		return r.firstAwaited()
+	}
 }
 
 // noteCanWait reports whether every entry beyond the last note is unhurried, and none is overdue.
 func (r *Replica) noteCanWait() bool {
-	p, told := &r.pace, r.panel.told.Position
-	if p.unhurried == 0 || r.host.Now() >= p.noteBy || r.missesPeer() {
-		return false
-	}
-	return told.Term == r.consent.term && told.Index+p.unhurried == r.log.History().Last().Index
+	return len(r.pace.unhurried) > 0 && r.firstWorthANote() > r.log.History().Last().Index
 }
 
 func (r *Replica) startPace() {
@@ -51,11 +72,11 @@ func (r *Replica) startPace() {
 	r.setAlarm(timing.Heartbeat, r.wake)
 }
 
-// quicken notes a proposal.
+// quicken notes a proposal that somebody waits for.
 func (r *Replica) quicken() {
 	p, now := &r.pace, r.host.Now()
 	p.usualGap += (min(now-p.proposedAt, timing.BriskFor) - p.usualGap) / 4
-	if p.proposedAt, p.unhurried = now, 0; !p.brisk {
+	if p.proposedAt = now; !p.brisk {
 		p.brisk = true
 		r.setAlarm(min(timing.BriskBeat, p.tickAt-p.proposedAt), r.wake)
 	}
@@ -100,7 +121,7 @@ func (r *Replica) heartbeat() {
 
 // isBetweenVoters reports whether entries are sparse, the last has counted, and nobody is waiting for this leader.
 func (r *Replica) isBetweenVoters() bool {
-	hasCounted := r.consent.witnessedIndex+r.pace.unhurried >= r.log.History().Last().Index
+	hasCounted := r.consent.witnessedIndex >= r.panel.told.Index && r.firstAwaited() > r.log.History().Last().Index
 	return r.pace.usualGap >= timing.SparseGap && hasCounted && r.awaited != nil && !r.awaited()
 }
 

@@ -23,22 +23,39 @@ func (g *group) proposeUnhurried(data string) {
 	g.machines[0].Turn(func() { must.Do(g.node(0).ProposeUnhurried([]byte(data))) })
 }
 
-func TestUnhurriedEntriesShareOneNote(t *testing.T) {
-	g := newIdleGroup(t)
-	messages := 0
+// countTells counts the messages to keepers from now on.
+func (g *group) countTells() *int {
+	messages := new(0)
 	g.Tap(func(e world.Event) {
 		if e.Kind == world.Sent && e.Message == host.KindWitness && isFor(e, g.witnesses) {
-			messages++
+			*messages++
 		}
 	})
+	return messages
+}
+
+func TestUnhurriedEntrySharesTheNoteOfTheNext(t *testing.T) {
+	g := newIdleGroup(t)
+	messages := g.countTells()
+	g.proposeUnhurried("routine")
+	g.Run(time.Second)
+	g.commit("urgent")
+	if twoOffices := 6; *messages != twoOffices {
+		t.Errorf("the witnesses were sent %d messages", *messages)
+	}
+}
+
+func TestUnhurriedEntriesShareOneNote(t *testing.T) {
+	g := newIdleGroup(t)
+	messages := g.countTells()
 	const entries = 10
 	for i := range entries {
 		g.proposeUnhurried(fmt.Sprint(i))
 		g.Run(timing.Unwitnessed / entries)
 	}
 	g.await("the last entry", timing.IdleHeartbeat, func() bool { return g.isCommitted(fmt.Sprint(entries - 1)) })
-	if twoOffices := 6; messages != twoOffices {
-		t.Errorf("%d witnesses were sent %d messages", len(g.witnesses), messages)
+	if twoOffices := 6; *messages != twoOffices {
+		t.Errorf("%d witnesses were sent %d messages", len(g.witnesses), *messages)
 	}
 }
 
