@@ -1,1 +1,77 @@
 # Fewer events for an entry and for an idle second
+
+## The problem
+
+With [six keepers](spare-keepers.md) and [their reports in every certificate](liar-beside-an-old-disk.md), a voter of `rush.json` cost 7.4 to 8.2 ms of the servers' CPU, against 6.0 in 0.10.0. Nobody had measured each cause alone. The aims were 3.0 ms for that voter, and 15 ms for one in a village.
+
+## Method
+
+The *village* is 16 towns with one voter in three seconds each. The *slice* is every twelfth town of `rush.json`, each at its own rate. Both are measured in the last minute before last call, in which a leader also logs pulses and calls its neighbours.
+The builds had counters of messages, syncs, timers and checks of signatures. All figures are for one voter, over all replicas.
+
+The runs had four cores of a machine on which eight other jobs ran. A sync took from 1 to 65 ms, and equal builds differed by a fifth in CPU. **So only the counts tell the changes apart.** With about 130 voters, those of a village vary by up to 8%.
+
+## Each cause alone
+
+These are villages, one run each, side by side. All but the first have [joins outside the log](guestbook.md).
+
+| Build | Messages | Syncs | Signatures made | Checked | Packets |
+| --- | --- | --- | --- | --- | --- |
+| 0.10.0 | 147 | 24 | 12 | 46 | 310 |
+| Four keepers, which need no reports | 147 | 25 | 14 | 45 | 312 |
+| Six keepers, without reports | 171 | 30 | 12 | 52 | 366 |
+| Six keepers, with reports, in two runs | 168, 182 | 29, 32 | 29, 32 | 80, 87 | 357, 360 |
+
+So six keepers cost a sixth more messages and a fifth more syncs. Their reports cost 18 signatures and 30 checks.
+
+The counts also showed that an entry reached keepers 18 times, where the rule needs 8 and the lazy feeding of the others adds 3.
+
+## Each change
+
+Each row has those above it, and one run.
+
+| Change | Messages | Syncs | Timers | Single checks | Packets |
+| --- | --- | --- | --- | --- | --- |
+| Before, in two runs | 168, 182 | 29, 32 | 55, 55 | 80, 87 | 357, 360 |
+| A pulse just behind an entry gets no note of its own | 178 | 31 | 52 | 85 | 373 |
+| No empty append at each heartbeat while a pulse waits for its note | **166** | 32 | 53 | 88 | 350 |
+| The timer that watches a write ends with it | 162 | 30 | **38** | 84 | 343 |
+| A certificate's reports are checked together | 158 | 30 | 37 | **51** | 335 |
+| A neighbour that has just been heard is not called | 155 | 31 | 37 | 53 | 340 |
+| Where entries are sparse, brisk beats end with the last voter | **133** | 30 | **28** | 50 | 295 |
+| So do the quicker heartbeats. The keepers' clocks are worked out once for each answer | 128 | 29 | 26 | 50 | 279 |
+| A pulse just ahead of an entry shares its note | **112** | **22** | 26 | **33** | 258 |
+
+The third row also moves a follower's alarm at each message, so that it never rings while the leader lives. Eight reports take 0.08 to 0.11 ms together, and 0.05 ms each by themselves. That is with AVX-512 IFMA, and the gain is smaller without it.
+The calls fell from 49 to 40 in the village, and from 1.0 to 0.6 in the slice, whose keepers answer often anyway.
+
+`simulation.TestWhatAVoterCosts` guards the counts, now also with six keepers and up to last call.
+
+## What it costs
+
+**A village replaces a silent leader later, if that has no voter.** It used to be brisk for 3 s after every entry, which at one voter in three seconds is two thirds of the time. Its followers then waited 0.4 s, and otherwise 1.5 s.
+Now they wait 1.5 s once the last voter has left, if entries usually come 1.5 s apart or more. A voter who arrives just after the fault can so lose up to 1.1 s, part of which she spends at the silent door anyway. Nothing changes for a voter who is there, or in a busier office. Those of `silence.json` have 100 voters a second each.
+
+**A shorter outage can pass for a silence.** A neighbour was called each second, and is now called once it has been unheard for a second. So its signs of life may be 2 s apart, and an outage of 1 s can make up the 3 s. That was possible before too, but only when the leader's turns fell badly. It can only put a close off. While a round trip takes 0.2 s or more, a link is broken or a silence is being judged, the calls go as before.
+
+## Wrong guesses, and what failed
+
+- **The second note of each entry** was first put down to a pulse that follows the entry. That does happen, but mending it gained nothing that could be measured. The usual cause was the pulse before it: the new entry ended that pulse's wait, a moment before a majority had signed the entry itself.
+- **We also suspected late quorums,** after which a note goes to all 18 keepers. A counter found none in a calm village.
+- **Dropping every empty append** that tells a follower nothing broke four tests of liars. Such an append names the hash of the log's end, and so shows a follower that it has been given another chain. Only those for a waiting pulse are dropped.
+- **Checking a note's two signatures together** took 0.07 ms, which is no clear gain.
+
+## What was not built
+
+The gains are computed from the counts.
+
+| Idea | Gain | Why not |
+| --- | --- | --- |
+| Feeding the other ten keepers only by bytes, or every 30 s | 0.6 of 9 keepers' syncs in a town, and 2 of 11 in a village | A spare keeper that has died would go unnoticed for longer, and a third death in that time stops the office |
+| Asking one follower for a receipt's signature | 2 messages and a sync an entry | The receipt would wait for that follower's disk, and not for the quicker of two |
+| One commit path for the log, the proofs and the receipt | About 3 syncs and 4 messages an entry | A follower signs a receipt only once its entry has counted. To sign it with its acknowledgement, it would sign what may never count |
+| Calling only half of the neighbours | 20 of a village's messages, in its last minute | A cut from just most of them would be seen a second later |
+| Brisk beats 167 ms apart | 4 messages a second in a busy office | A late beat would unseat more leaders on a full machine |
+| A pulse that rides with the next entry | 4 messages and 3 syncs a second in a town, in its last minute | Not tried |
+
+A village's voter still takes about 40 calls, 31 heartbeats and other messages of Raft, and 22 to and from keepers. The aim of 15 ms is not in reach of these changes.

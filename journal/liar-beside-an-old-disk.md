@@ -33,7 +33,7 @@ These figures are for one entry of a busy office, at all machines together. The 
 | 3 | 4 | 2,400 and 5,100 | 5,300 and 6,300 |
 | 6 | 8 | 2,400 and 6,500 | 7,500 and 8,900 |
 
-Each witness signs once more, and each of the office's replicas checks every report. A check took 0.1 ms on a loaded machine. So with six keepers an entry takes up to 0.8 ms more at the leader, and as much again at each follower. At 50 entries a second that is 4% of a core. Those times are computed, and no rush was measured.
+Each witness signs once more, and each of the office's replicas checks every report. A check took 0.1 ms on a loaded machine. So with six keepers an entry takes up to 0.8 ms more at the leader, and as much again at each follower. At 50 entries a second that is 4% of a core. Those times are computed, and no rush was measured. The reports are [now checked together](fewer-events.md).
 
 There are two new waits.
 

@@ -122,7 +122,7 @@ No town can have two sums or two mixes opened with its own operator's offices al
 | *returned-witness-is-not-counted*, *returned-witness-office-is-not-counted* | **Both hold, and are now limits.** The writer cannot know whether the next start will follow a general power cut, in which no keeper has run on. That start must do without those whom its list leaves out, so no entry may rest on them. Assurances and spare keepers change nothing in that |
 | *restart-waits-for-witness-office* | **It stays open.** The two histories are sound for a dark keeper in a small federation. But the wait for whole offices can be ended where their majorities ran on, as [four of six](four-of-six.md) shows, at a price in small federations |
 | *last-keeper-needs-an-order* | **It stays open.** It is a limit for keepers that fail at once, and where no other office is left. In a larger federation, keepers that die one after another could be replaced, and that has not been tried |
-| *office-and-keeper-lost-together* | **It stays open.** The argument holds for a federation of two, for a silent keeper in one of three, and after an order. It does not for a keeper that answers and only lags, which an office could wait for |
+| *office-and-keeper-lost-together* | **It stays open.** The argument holds for a federation of two, for a silent keeper in one of three, and after an order. It does not for a keeper that answers and only lags, which an office could wait for. [It now does, and the rest is a limit](last-keeper.md) |
 
 ## What this does not end
 

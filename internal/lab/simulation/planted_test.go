@@ -60,7 +60,7 @@ var plantedBugs = []struct {
 		{"internal/node/replica/raft.go", "DisableProposalForwarding: true", "@ && !BUG"},
 		{"internal/node/replica/raft.go", "!wellFormed(m)", "@ && !BUG"},
 		{
-			"internal/node/replica/replica.go", "switch {\n\t\tcase r.node.Propose(data) != nil:",
+			"internal/node/replica/replica.go", "if r.node.Propose(data) != nil {",
 			`for n, term := time.Duration(0), r.status.Term; BUG && n < 20; n++ {
 				r.host.After(n*500*time.Millisecond, func() {
 					if r.status.Term != term {
