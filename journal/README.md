@@ -93,6 +93,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the hardware's limit | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
+| [event-cost](event-cost.md) | What each event and each packet of a small office costs, and what one process for many offices would gain | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
 | [open-connection](open-connection.md) | A connection that is open before Cast | Current |
 | [overload](overload.md) | Doors at every replica, the lobby, idle connections | Superseded in part: [gate](gate.md) replaced its way of refusing, and [one-connection](one-connection.md) its last two sections |
