@@ -68,6 +68,8 @@ Taking the entries away showed three more faults.
 - A new leader had learnt from the log who had joined since the last pulse, and expected them. Each record now has its time, and the leader asks the books.
 - Village 8000370 of the random closes lost seven voters, because its voters now drew other doors. The network was down for 29 s, and the first 27 to get through came for receipts that they had missed. Only the very first of such voters was believed about the lull, and after the closing time it takes three. The old run had passed because three newcomers happened to be among them. Each such voter is now believed, once.
 
+A run at full size then had a seal that lacked eleven voters, in a town whose leader had lost its link to one follower. We cannot show that they were at that follower's door. But the simulation of that case lost them: a replica without a leader handed nothing in, and the other two closed without it. It now hands its joins to whomever it reaches (`TestADoorWithoutALeaderHandsItsJoinsToThoseThatItReaches`).
+
 ## The check of the first step
 
 The complaints that this table mentions are gone. A model that had not written the change read it, and tried it in the simulation and in tests of the book alone. It did not try it on real processes. It found and mended the following.

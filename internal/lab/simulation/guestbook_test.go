@@ -237,6 +237,21 @@ func TestJoinsGetPastABadLinkToTheLeader(t *testing.T) {
 	expectSeal(t, s, 0, 0, len(s.Voters))
 }
 
+// Their door is cut off from the leader until after the close, and soon follows nobody. It still reaches the other follower.
+func TestADoorWithoutALeaderHandsItsJoinsToThoseThatItReaches(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, laterClose)
+	s.Pass(sec)
+	s.Drop = func(e world.Event) bool {
+		return e.Machine.Office == leaf && e.Peer.Office == leaf && e.Machine.Replica+e.Peer.Replica == 2
+	}
+	joinAndGiveUp(t, s, 2)
+	s.Pass(laterClose + time.Minute)
+	s.Drop = nil
+	finishVote(t, s)
+	expectCounts(t, s, 0, 0, len(s.Voters))
+}
+
 func failBooks(s *simulation.Simulation) {
 	for _, m := range s.Offices[leaf] {
 		m.Disk.Mishap = func(file string, op world.Op) world.Mishap {

@@ -19,6 +19,7 @@ package guestbook
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -121,6 +122,9 @@ func Open(config Config, disk disklog.Disk) (*Book, error) {
 	})
 	if err != nil {
 		config.Host.Log().Warn("cannot read all the joins in the guestbook", "error", err)
+	}
+	if len(b.joins) > 0 {
+		b.lookIn(overdue) // in case it finds no leader
 	}
 	return b, nil
 }
@@ -259,7 +263,9 @@ func (b *Book) Follow(leader int, term uint64) {
 	for _, j := range b.joins {
 		j.met, j.isInherited = 0, true
 	}
-	b.hurry()
+	if leader != replica.NoLeader {
+		b.hurry()
+	}
 }
 
 // LinkDown says that the link to another replica has broken. That one's book may be gone, so the leader logs all joins.
@@ -292,9 +298,7 @@ func (b *Book) lookIn(wait time.Duration) {
 
 // look forgets the joins that the log has, and deals with those that are missing.
 func (b *Book) look() {
-	if b.stop = nil; b.leader == replica.NoLeader {
-		return
-	}
+	b.stop = nil
 	b.forgetLogged()
 	missing := b.missing()
 	if len(missing) == mostAtOnce {
@@ -329,6 +333,11 @@ func (b *Book) forgetLogged() {
 func (b *Book) missing() (missing []*join) {
 	now := b.Host.Now()
 	applied, last := b.Log.Progress()
+	again := lookEvery
+	if b.leader == replica.NoLeader {
+		// Its log stands still. The others may have a leader all the same, and close without this replica.
+		applied, again = math.MaxUint64, overdue
+	}
 	for _, j := range b.joins {
 		if j.dueAt > now {
 			continue
@@ -337,7 +346,7 @@ func (b *Book) missing() (missing []*join) {
 			j.isMarked, j.mark = true, last
 		}
 		if j.mark <= applied && len(missing) < mostAtOnce {
-			j.dueAt, j.isMarked, missing = now+lookEvery, false, append(missing, j)
+			j.dueAt, j.isMarked, missing = now+again, false, append(missing, j)
 		}
 	}
 	return missing
