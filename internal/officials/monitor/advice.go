@@ -17,6 +17,7 @@ const (
 	freezeAnew  = "Nobody can vote under this manifest. Let it close with the ballots that it has, or set the vote up again. An earlier release cannot open these disks any more."
 	correctVote = "Keep its replicas running until the corrected rolls are imported, and then start the new vote."
 	reachParent = "It has sealed, and the office above does not have the seal. See that their replicas can reach each other."
+	reportClose = "It has closed, and the office above has not heard that, so no count of the district can be published. See that their replicas can reach each other."
 	readReplica = "The replica says what it waits for. One that is fetching or copying its log needs only time, as long as its count of entries grows. " +
 		"If anything else does not pass within a minute, see to the cause that it names."
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
@@ -83,6 +84,11 @@ func (s *Snapshot) adviseAfterClose(o *Office) {
 		o.advise(reachParent)
 		if o.Health == Well {
 			o.Health, o.Warnings, o.Problem = Warning, 1, "its seal has not reached its parent"
+		}
+	case o.Health != Down && slices.ContainsFunc(listed.Questions(), func(referendum int) bool { return s.unheard(part{referendum, o.Index}) }):
+		o.advise(reportClose)
+		if o.Health == Well {
+			o.Health, o.Warnings, o.Problem = Warning, 1, "its parent has not heard that it has closed"
 		}
 	case s.awaitedAsHolder(o):
 		o.advise(holdsKeys)

@@ -128,6 +128,43 @@ func (s *Snapshot) undelivered(p part) bool {
 	return parent.Health != Down && said != nil && slices.Contains(said.WaitsFor, listed.ID)
 }
 
+// awaitsAllClear reports whether a part says that it only waits for other offices, although its own polls closed a while ago.
+func (s *Snapshot) awaitsAllClear(p part) bool {
+	q := &s.Manifest.Referenda[p.referendum]
+	said := s.offices[p.office].Says(q.ID)
+	return said != nil && said.Embargoed && q.District != p.office && s.overdue(p)
+}
+
+// unheard reports whether a part waits for the all-clear, and its parent, which is at work, waits to hear that it has closed.
+func (s *Snapshot) unheard(p part) bool {
+	if !s.awaitsAllClear(p) || s.ends[p].failed {
+		return false
+	}
+	listed, id := &s.Manifest.Offices[p.office], s.Manifest.Referenda[p.referendum].ID
+	said := s.above.Referendum(id)
+	if parent := &s.offices[listed.Parent]; p.office != s.Root {
+		if parent.Health == Down {
+			return false
+		}
+		said = parent.Says(id)
+	}
+	return said != nil && slices.Contains(said.MayBeOpen, listed.ID)
+}
+
+// askAbove gets the status of the root's parent, if that could show the root to be unheard.
+func (s *Snapshot) askAbove(ctx context.Context, source Source) {
+	root := &s.Manifest.Offices[s.Root]
+	if !slices.ContainsFunc(root.Questions(), func(referendum int) bool { return s.awaitsAllClear(part{referendum, s.Root}) }) {
+		return
+	}
+	for replica := range s.Manifest.Offices[root.Parent].Replicas {
+		if reading := ask(ctx, source, root.Parent, replica); reading.Err == nil && reading.Ready {
+			s.above = &reading.Status
+			return
+		}
+	}
+}
+
 // leftOut reports whether a part, or an office above it up to a top, was recorded as failed.
 func (s *Snapshot) leftOut(p part, top int) bool {
 	for ; p.office != top; p.office = s.Manifest.Offices[p.office].Parent {

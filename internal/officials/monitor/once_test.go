@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -59,4 +60,37 @@ func TestTheHeldBallotsOfEveryPoolAreCounted(t *testing.T) {
 		return true
 	}}
 	wantText(t, r.poll(t, nil).View(0), "13 held ballots will not be counted")
+}
+
+// Such a town has no seal to deliver. It holds back every count of its district, and looks like all the others that wait.
+func TestAClosedOfficeThatItsParentHasNotHeardRaisesTheAlarm(t *testing.T) {
+	for _, unheard := range []string{"O-0-0", "O-0", ""} {
+		r := newReplicas(func(name string, s *api.Status) bool {
+			office, _, _ := strings.Cut(name, "/")
+			said := &s.Referenda[0]
+			said.Phase, said.Embargoed = api.Closed, true
+			switch strings.Count(name, "-") {
+			case 0:
+				said.WaitsFor = []string{"O-0", "O-1"}
+			case 1:
+				said.WaitsFor = []string{office + "-0", office + "-1"}
+			}
+			for _, child := range said.WaitsFor {
+				if strings.HasPrefix(unheard, child) {
+					said.MayBeOpen, said.Embargoed = []string{child}, false
+				}
+			}
+			return true
+		}, 2, 2)
+		r.recorded = make([]record.Filling, len(r.Manifest().Offices))
+		for _, root := range []int{r.Manifest().Top, r.Office(cmp.Or(unheard, "O-0-0"))} {
+			v := must.Get(monitor.Poll(t.Context(), r, root, nil)).View(root)
+			if v.Verdict.Alarm != (unheard != "") {
+				t.Errorf("with %q unheard, the alarm of office %d is %t", unheard, root, v.Verdict.Alarm)
+			}
+			if unheard != "" {
+				wantText(t, v, "its parent has not heard that", "!keeps its count back", "!Nothing needs to be done")
+			}
+		}
+	}
 }

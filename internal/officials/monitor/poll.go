@@ -50,6 +50,7 @@ type Snapshot struct {
 	ends    map[part]end
 	counted map[townIn]bool // at some office
 	empty   map[part]bool   // by the slots that the parents have shown in this round
+	above   *api.Status     // of the root's parent, which is asked only while the root waits for the all-clear
 }
 
 type answer struct {
@@ -96,6 +97,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 			s.offices[office] = judge(m, office, answers[office], was, s.At)
 		}
 	}
+	s.askAbove(ctx, source)
 	for _, o := range s.under(root) {
 		s.hearSeals(o)
 		s.hearParent(o)

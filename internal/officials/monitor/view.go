@@ -200,12 +200,12 @@ func (s *Snapshot) progress(referendum, office int) Progress {
 	// An office that says nothing may have sealed before it fell silent.
 	if p.settled = s.settled(here); !p.settled && s.At.After(q.Closes) {
 		holdups := s.holdups(here)
-		if causes := slices.DeleteFunc(slices.Clone(holdups), func(h Holdup) bool { return h.isEmbargoed(q.ID, s.At) }); len(causes) > 0 {
+		if causes := slices.DeleteFunc(slices.Clone(holdups), func(h Holdup) bool { return s.waitsForOthers(h, referendum) }); len(causes) > 0 {
 			holdups = causes
 		}
 		p.stuck = slices.ContainsFunc(holdups, func(h Holdup) bool {
 			at, said := part{referendum, h.Index}, h.Says(q.ID)
-			return h.Health == Down || s.undelivered(at) || said != nil && (said.OtherClosing != nil || said.Holders != nil && s.overdue(at))
+			return h.Health == Down || s.undelivered(at) || s.unheard(at) || said != nil && (said.OtherClosing != nil || said.Holders != nil && s.overdue(at))
 		})
 		if r != nil {
 			p.Waits = figure.FirstOf(holdups)
@@ -231,6 +231,8 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 		return []Holdup{{o, "is down, and was extended until " + figure.Moment(o.Hours[p.referendum].Closes.Local())}}
 	case o.Health == Down:
 		return []Holdup{{o, "is down"}}
+	case s.unheard(p):
+		return []Holdup{{o, "has closed, but its parent has not heard that"}}
 	case r == nil:
 		return []Holdup{{o, "does not say how it stands"}}
 	}
@@ -256,9 +258,10 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	return []Holdup{{o, "has not sealed"}}
 }
 
-func (h Holdup) isEmbargoed(referendum string, now time.Time) bool {
-	said := h.Says(referendum)
-	return said != nil && said.Embargoed && !said.PaperCloses.After(now) && h.Health != Down
+// waitsForOthers reports whether an office is only held by the embargo, and is not itself a cause of it.
+func (s *Snapshot) waitsForOthers(h Holdup, referendum int) bool {
+	said := h.Says(s.Manifest.Referenda[referendum].ID)
+	return said != nil && said.Embargoed && !said.PaperCloses.After(s.At) && h.Health != Down && !s.unheard(part{referendum, h.Index})
 }
 
 // holders lists those of an office's holders that its status names, and nothing else that it says.
