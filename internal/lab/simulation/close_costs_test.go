@@ -50,6 +50,16 @@ func TestWhatACloseCosts(t *testing.T) {
 	expect("messages to, from and among recorders", aboutRecords, 100)
 }
 
+// The leader's question can reach its followers before they have applied the close, and it asks again only after 200 ms.
+func TestFollowersSignTheLastBatchUnasked(t *testing.T) {
+	t.Parallel()
+	s := newRecordedVote(t)
+	passUntil(s, heldCloses-time.Millisecond)
+	leader := s.Leader(leaf).ID
+	s.Drop = func(e world.Event) bool { return e.Message == host.KindCosign && e.Machine == leader }
+	expectCountWithin(t, s, 150*time.Millisecond)
+}
+
 // A recorder that has just answered, and then records nothing, costs one short pause.
 func TestASpareStandsInForARecorderThatIsLate(t *testing.T) {
 	t.Parallel()
