@@ -70,7 +70,9 @@ Recorders used to offer each batch to all others, from every replica, which is 9
 
 **The city serves its last voters.** Dropouts come back until the closing time, and whoever arrives while the city serves another is served too. In the run of 2.3 s, one who had come back 0.2 s before the closing time got through the busy machine 1.25 s after it. The city closed at 1.84 s, and the total followed in 0.5 s. Nine towns in ten had closed within 0.12 s.
 
-To refuse those who join after the closing time would bring the city's close to about 0.6 s, by that run's times. It would cost six punctual voters their ballots, who are served today. A lost vote is worse than a late total, so we left it.
+With all of this entry's changes, two more seeds of that slice had their totals after 1.42 and 2.65 s. The last town closed at 0.73 and 2.18 s.
+
+To refuse those who join after the closing time would bring the city's close to about 0.6 s, by the times of the run of 2.3 s. It would cost six punctual voters their ballots, who are served today. A lost vote is worse than a late total, so we left it.
 
 **At full size, packets.** The links were already losing them before the close, and the last mix took 3.5 s at the median. Once the embargo was over, nine provinces in ten had their totals in 0.6 s.
 
