@@ -45,6 +45,22 @@ Each row has those above it, and one run.
 The third row also moves a follower's alarm at each message, so that it never rings while the leader lives. Eight reports take 0.08 to 0.11 ms together, and 0.05 ms each by themselves. That is with AVX-512 IFMA, and the gain is smaller without it.
 The calls fell from 49 to 40 in the village, and from 1.0 to 0.6 in the slice, whose keepers answer often anyway.
 
+## All together
+
+The two builds differ only in these changes. The slices ran in turn, and the villages side by side.
+
+| | Slice, before | After | Village, before | After |
+| --- | --- | --- | --- | --- |
+| CPU, ms | 4.11, 4.71 | 4.22, 4.24 | 47.6, 49.4 | 36.1, 37.8 |
+| Context switches | 40, 41 | 36, 37 | 466, 471 | 362, 380 |
+| Messages | 6.3, 6.3 | 4.8, 4.9 | 169, 166 | 108, 114 |
+| Syncs | 3.09, 3.08 | 2.72, 2.78 | 29, 30 | 22, 23 |
+| Packets | 46, 46 | 44, 45 | 357, 354 | 244, 255 |
+
+So a village costs about a quarter less. **The slice's gain in CPU is within the noise,** and its p99 was 1.14 s in all four runs. `rush.json` itself was not run.
+
+`silence.json` was cut to four towns and its first three faults, and ran once with each build. Those who met a fault had a p99 of 1.58 s before, and 1.72 s after. One pair on that machine cannot tell those apart.
+
 `simulation.TestWhatAVoterCosts` guards the counts, now also with six keepers and up to last call.
 
 ## What it costs
