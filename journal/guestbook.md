@@ -33,7 +33,23 @@ The file holds what the log's entries of waiters hold: a credential's signed req
 
 The third and fifth rows were trials of a few lines, which the history of this folder has as patches. The fifth is the cheapest, but for 2 to 4 s a join is on one disk. To send it to the others without a sync would not help, since a power cut takes their memory. So two syncs are the floor for a join that shares them with no other.
 
-These are weaker than an entry for each join. Each takes two faults within the 2 to 4 s before the leader logs a join:
+On real processes, four cores ran the commit before the entries went and the one after it, in turn and twice each. The **slice** is every twelfth town of `rush.json`, measured from 12 to 32 s. The villages have a voter every 3 s each, and are measured from 16 to 40 s. Both spans lie in the minute before last call, so they include the pulses. Equal runs can differ by 15% in CPU, so the villages' gain in it is not established.
+
+| For one voter | Slice, before | After | Villages, before | After |
+| --- | --- | --- | --- | --- |
+| CPU, ms | 5.48, 5.17 | 4.23, 4.43 | 51.4, 58.6 | 50.0, 52.2 |
+| Entries | 0.61, 0.61 | 0.15, 0.14 | 4.7, 4.8 | 2.3, 2.2 |
+| Syncs | 4.35, 4.34 | 3.17, 3.09 | 34.8, 35.3 | 29.9, 29.9 |
+| Messages | 8.5, 8.5 | 6.5, 6.3 | 184, 187 | 171, 170 |
+| Context switches | 51, 52 | 42, 41 | 504, 516 | 465, 469 |
+| Packets | 50, 51 | 47, 46 | 383, 391 | 356, 359 |
+| `service_s.p99` | 1.15, 1.14 | 1.14, 1.14 | 8.34, 8.35 | 8.34, 8.34 |
+
+In the slice the books still make 1.47 syncs and about 0.5 messages for a voter. Their writes are 5% of the CPU, without the waking, and no other part of a join's path in the node is over 1%. Nearly all of a small office's voters use the leader's door, so we were wrong to expect that most joins would need no message. `fdatasync` was no cheaper than `fsync` in a loop of such writes (303 and 239 µs against 296 and 311).
+
+**A door's syncs can be shared,** which is [guestbook-shared-syncs.patch](guestbook-shared-syncs.patch). They are then at least 50 ms apart, unless a voter who waits for one is called or hangs up, so only tickets are held back. The slice's syncs fell from 3.03 to 2.51 in both pairs of runs, and at 100 voters a second the simulation's fell from 1.33 to 0.57. The p99 stayed at 0.93 s, and the CPU was 4.36 and 4.38 ms against 4.17 and 4.81. It is not in, because `TestStorm` fails with it. That test wants runs in a quarter of its lanes, and its first 40 seeds then have them in 12 of 63, against 19 or 20. Over 200 seeds it is 105 of 296 against 113, and the storms themselves pass. So this looks like chance, since every sync moves the simulator's random numbers. The patch can go in once somebody else has judged that count. The random closes have not been run with it.
+
+The books are weaker than an entry for each join in two cases. Each takes two faults within the 2 to 4 s before the leader logs a join:
 
 - Both disks that have it are lost, or one is lost and the other's machine stays away until the close. With an entry, the third disk had it.
 - The follower that the leader has picked was cut off within the last heartbeat, and the leader then fails and stays away until the close.
