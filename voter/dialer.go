@@ -35,6 +35,7 @@ type dialer struct {
 	calls  []*call // dials under way, or only the chosen call
 	chosen *call
 
+	held      bool          // the waiting room has not called the voter
 	joined    bool          // a door has taken the voter's join in this visit
 	searching bool          // since the voter last heard from a leader
 	since     time.Duration // when that began
@@ -171,6 +172,8 @@ func (d *dialer) sparing() bool { return d.office.Large || d.round.search > 0 }
 func (d *dialer) due() time.Duration {
 	r := &d.round
 	switch {
+	case d.held:
+		return never
 	case !d.roundIsOver():
 		return d.dialAt
 	case d.sparing() && len(d.calls) > d.office.MayBeDead(), r.thrifty && len(d.calls) > 0:

@@ -23,6 +23,9 @@ const (
 	enquiryAlone = time.Second
 )
 
+// ErrFull means that a [Foyer] has not asked its office, since that is calling voters in turn. The voter can choose and cast.
+var ErrFull = errors.New("the office is full")
+
 // Hours say where a referendum stands in its opening hours.
 type Hours uint8
 
@@ -89,6 +92,9 @@ func (c *Config) keyTime() time.Duration {
 
 // askOffice returns the account to go by. Its line, if it has one, is the best on which to join.
 func (q enquirer) askOffice(ctx context.Context) account {
+	if q.wantsKeys && q.isFull() { // an enquiry costs the office nearly half as much as a vote
+		return account{Enquiry: q.Timetable(time.Now()), err: ErrFull}
+	}
 	limit := enquiryLimit
 	if q.wantsKeys {
 		limit += q.keyTime()

@@ -93,8 +93,11 @@ func (h *headStart) Dial(ctx context.Context, to federation.ReplicaID, first []b
 // followEnquiry begins the search with what an enquiry has shown, if there was one.
 func (s *Session) followEnquiry() {
 	switch c, d := &s.config, &s.dialer; {
-	case c.open != nil:
+	case d.held:
+	case c.open != nil && s.out.links == 0 && (s.place.sheet.At.IsZero() || !c.open.ended()):
 		s.joinOnOpenLine()
+	case !s.place.sheet.At.IsZero():
+		d.steer(&s.place.sheet)
 	case c.droppedAgo > 0 && d.hasSlack(s.now):
 		d.resume(s.now, c.droppedAgo, s.firstFrame)
 	case c.lost != nil && d.office.Large && d.replicas[d.next] == c.lost.to:

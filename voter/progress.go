@@ -33,6 +33,8 @@ const (
 
 	KeptOut // began in time in Referenda and got through too late, so it leaves a notice
 	Noticed // a majority has recorded that notice in Referenda
+
+	AwaitingTurn // the office is full, and is calling those who began about Wait before this voter
 )
 
 // Progress tells the user what has just happened. It holds choices and tokens,

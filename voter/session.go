@@ -48,6 +48,7 @@ type Session struct {
 	out          outbox
 	dialer       dialer
 	trust        trust
+	place        place
 	started, now time.Duration // before Start, started is how long the voter has waited already
 	timer        time.Duration // as last set
 	reach        time.Duration // how long the chosen connection took to speak
@@ -70,6 +71,7 @@ type Session struct {
 
 	floorless federation.Lanes // in which the last briefing said that a ballot would be held
 
+	begun   bool // Start has been called
 	unsure  bool // a ballot of the wallet may have left it
 	lodging bool // the office knows that the voter of the last join takes no seat
 	told    bool // receipts have come since the last join, the voter's or not
@@ -128,12 +130,14 @@ func (s *Session) settleChoices() {
 
 // Start begins the visit. It is called once, before any other event.
 func (s *Session) Start(now time.Duration) []Effect {
-	s.started, s.now = now-s.started, now
+	s.started, s.now, s.begun = now-s.started, now, true
 	if !s.config.Manifest.TakesVoters() && !s.unsure { // any office still gives the receipts of its runs
 		s.deny(s.wanted(), ErrOldVote)
 		s.done = true
 	} else if s.done = s.wanted() == 0; !s.done {
 		s.dialer.dialAt, s.dialer.slackEnds = now, s.started+s.slack()
+		s.takePlace()
+		s.awaitTurn()
 		s.followEnquiry()
 	}
 	if run, unsettled := s.wallet.Unsettled(); unsettled && !s.done {
@@ -255,13 +259,13 @@ func (s *Session) Done() bool { return s.done && s.errand.isOver() }
 // flush ends an event. The timer is only ever brought forward, because waking
 // early is harmless and most frames push a deadline back.
 func (s *Session) flush() []Effect {
-	errandAt := s.runErrand()
+	errandAt, turnAt := s.runErrand(), s.awaitTurn()
 	if s.changed {
 		s.save()
 	}
 	s.dialer.dial(s.now, s.firstFrame)
 	s.prepareRerun()
-	at := min(s.dialer.deadline(), errandAt, s.prepareAt)
+	at := min(s.dialer.deadline(), errandAt, turnAt, s.prepareAt)
 	if s.dialer.chosen != nil {
 		at = min(at, s.newsBy, s.trust.until, s.opensAt)
 	}

@@ -18,13 +18,17 @@ func (s *Session) slack() time.Duration {
 	if !s.dialer.office.Large || s.wallet.Ticket.Lanes != 0 {
 		return 0
 	}
-	var used time.Duration
+	return max(s.config.Manifest.Mixing.LastCall-lastRounds-s.used(), 0)
+}
+
+// used returns how long before this visit the voter first tried.
+func (s *Session) used() (used time.Duration) {
 	for _, referendum := range s.config.office().ReferendaOf(s.wanted()) {
 		if tried := s.wallet.attempt(referendum).Tried; len(tried) > 0 {
 			used = max(used, s.config.Began.Sub(time.UnixMilli(tried[0])).Abs())
 		}
 	}
-	return max(s.config.Manifest.Mixing.LastCall-lastRounds-used, 0)
+	return used
 }
 
 func (d *dialer) hasSlack(now time.Duration) bool { return now < d.slackEnds }

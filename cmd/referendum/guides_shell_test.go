@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,6 +39,12 @@ func readGuide(t *testing.T, name string) *guide {
 	page, err := os.ReadFile(filepath.Join("..", "..", "docs", "guides", name))
 	if err != nil {
 		t.Fatal(err)
+	}
+	// Voters look at the waiting room of the plan's page, and no test may leave this machine.
+	if example := []byte(`page = "https://vote.example.org/"`); bytes.Contains(page, example) {
+		absent := httptest.NewServer(http.NotFoundHandler())
+		t.Cleanup(absent.Close)
+		page = bytes.ReplaceAll(page, example, fmt.Appendf(nil, "page = %q", absent.URL))
 	}
 	g, heading := &guide{name: name}, ""
 	for _, match := range headingOrBlock.FindAllStringSubmatch(string(page), -1) {

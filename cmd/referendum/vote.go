@@ -53,6 +53,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m := config.Manifest
+	config.Room = native.Room(ctx, &m.Offices[config.Office])
 	if c.Wallet == "" {
 		dir, err := os.UserConfigDir()
 		if err != nil {

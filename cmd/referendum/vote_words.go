@@ -208,6 +208,8 @@ func describe(m *federation.Manifest, p voter.Progress) string {
 		if refusal, _ := errors.AsType[protocol.Refusal](p.Err); refusal.Undoable {
 			return "The office says that officials have cancelled this code. If that is a mistake, ask them to undo it. Your ballot gets no final answer until then, or until the close."
 		}
+	case voter.AwaitingTurn:
+		return fmt.Sprintf("The office is busy, and calls voters in turn. It has reached those who began up to %v before you.", p.Wait.Truncate(10*time.Second)+10*time.Second)
 	case voter.Retrying:
 		return fmt.Sprintf("%s: %v. Still trying.", m.ReplicaName(p.Replica), p.Err)
 	}

@@ -33,17 +33,18 @@ type Spec struct {
 	// Referenda defaults to one, "federal". In each, an empty District means the
 	// top office, no Options means yes, no and blank, and zero times and a zero
 	// Rule mean Opens, Closes and federation.DefaultRule.
-	Referenda  []federation.DraftReferendum
-	Groups     []federation.Group
-	Test       Test
-	Replicas   int                               // of each office; default 3
-	Mixing     federation.Mixing                 // default federation.DefaultMixing
-	Zone       *time.Location                    // default none
-	Replaces   [32]byte                          // the hash of a manifest that this one corrects
-	Earlier    []federation.EarlierVote          // what became of the questions of that one, or of one that it follows
-	Classes    []federation.Class                // with any, each municipal office needs Cohorts
-	PaperFloor int                               // default the floor of Mixing
-	Address    func(federation.ReplicaID) string // default: names under .invalid
+	Referenda   []federation.DraftReferendum
+	Groups      []federation.Group
+	Test        Test
+	Replicas    int                               // of each office; default 3
+	Mixing      federation.Mixing                 // default federation.DefaultMixing
+	Zone        *time.Location                    // default none
+	Replaces    [32]byte                          // the hash of a manifest that this one corrects
+	Earlier     []federation.EarlierVote          // what became of the questions of that one, or of one that it follows
+	Classes     []federation.Class                // with any, each municipal office needs Cohorts
+	PaperFloor  int                               // default the floor of Mixing
+	WaitingRoom string                            // of every municipal office; default none
+	Address     func(federation.ReplicaID) string // default: names under .invalid
 }
 
 // An Office is one office of a Spec. It is municipal if no other names it as
@@ -139,6 +140,11 @@ func New(spec Spec) *Federation {
 	}
 	f.enrolCohorts(random)
 	f.addTest(spec.Test, spec.Offices[top].ID, random)
+	for i := range f.Draft.Offices {
+		if f.Rolls[i] != nil {
+			f.Draft.Offices[i].WaitingRoom = spec.WaitingRoom
+		}
+	}
 	f.Frozen = must.Get(f.Draft.Freeze(f.Organiser))
 	f.Manifest = must.Get(federation.ParseManifest(f.Frozen))
 	if spec.Version != 0 {

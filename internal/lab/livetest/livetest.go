@@ -4,6 +4,7 @@
 package livetest
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -25,6 +26,8 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
+	"referendum/internal/room"
+	"referendum/protocol"
 )
 
 const (
@@ -85,6 +88,27 @@ type Proxy func(front *net.TCPListener, replica net.Addr)
 // StartBehind is Start with a proxy before each replica of Home.
 func StartBehind(t testing.TB, proxy Proxy, referenda ...federation.DraftReferendum) *Federation {
 	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: time.Second}, proxy, referenda)
+}
+
+// StartWithRoom is StartVillage with a waiting room, whose billboard it serves over HTTPS. It returns that server, and a function that
+// fills Home's waiting room with a sheet that calls nobody who is there now, or that calls everybody.
+func StartWithRoom(t testing.TB, referenda ...federation.DraftReferendum) (f *Federation, billboard *httptest.Server, fill func(full bool)) {
+	handler := new(room.Billboard)
+	billboard = httptest.NewTLSServer(handler)
+	t.Cleanup(billboard.Close)
+	spec := federationtest.Flat(villagers, 1, 1)
+	spec.WaitingRoom = billboard.URL + "/" + room.FileName
+	f = StartAmong(t, spec, referenda...)
+	handler.Manifest = f.Manifest
+	return f, billboard, func(full bool) {
+		sheet := protocol.Sheet{At: time.Now(), Pace: time.Second, Usual: time.Second, Life: time.Hour}
+		if full {
+			sheet.Lag = 10 * time.Minute
+		}
+		signed := f.Signer(Home, 0).Statement(protocol.PurposeSheet, sheet.Body())
+		signed.Signatures = append(signed.Signatures, f.Signer(Home, 1).Statement(protocol.PurposeSheet, sheet.Body()).Signatures...)
+		must.Do(must.Get(billboard.Client().Post(spec.WaitingRoom, "", bytes.NewReader(signed.Append(nil)))).Body.Close())
+	}
 }
 
 // withHelpers adds the parents, relays and keepers of some offices.

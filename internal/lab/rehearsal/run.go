@@ -121,6 +121,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 	}
 	background.Go(func() { r.Fleet.Play(ctx, r.faultBegun) })
 	background.Go(func() { r.playStandstill(ctx) })
+	background.Go(func() { r.hostRoom(ctx) })
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watching, stopWatching := context.WithCancel(interrupted)

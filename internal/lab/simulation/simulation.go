@@ -51,6 +51,8 @@ type Config struct {
 	WrapHost    func(federation.ReplicaID, host.Host) host.Host
 	WrapNode    func(federation.ReplicaID, host.Host, Node) Node
 	WrapSession func(*Voter, Session) Session
+	// Billboard, if set, returns the file of the waiting room as a voter gets it, or nil.
+	Billboard func(*Voter) []byte
 	// Watch, if set, sees the progress of every voter.
 	Watch func(*Voter, voter.Progress)
 }

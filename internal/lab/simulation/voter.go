@@ -146,7 +146,19 @@ func (v *Voter) begin() {
 			}
 		})
 	}
+	if s.Billboard != nil {
+		v.followBillboard(this, session)
+	}
 	v.carryOut(this, this.Start(s.Now()))
+}
+
+// followBillboard looks at the waiting room now, and as often as the session wants for the rest of the visit.
+func (v *Voter) followBillboard(this *visit, session *voter.Session) {
+	s := v.sim
+	if v.visit == this {
+		v.carryOut(this, session.Look(s.Now(), 0, s.Billboard(v)))
+		s.After(session.LookEvery(), func() { v.Device.Do(func() { v.followBillboard(this, session) }) })
+	}
 }
 
 // IsAway reports whether the voter is on no visit.

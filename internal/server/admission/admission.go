@@ -12,7 +12,7 @@
 //  5. Either then takes a place in the [Quota] of its use, or is refused.
 //
 // The window is the most voters that the server has in hand. The gate sets it by how soon those who leave were
-// served. Replicas and officials wait at no step. docs/reference/network.md has the figures.
+// served, and widens it for those whom a waiting room has called. Replicas and officials wait at no step. docs/reference/network.md has the figures.
 package admission
 
 import (
@@ -74,7 +74,7 @@ func (a *Control) Window() int {
 	if a.Gate == nil {
 		return a.Part()
 	}
-	return a.windowBehind(a.Gate.Window())
+	return max(a.windowBehind(a.Gate.Window()), min(a.Gate.Reserved(), a.Part()))
 }
 
 // windowBehind returns that for the gate's own window.

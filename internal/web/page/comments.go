@@ -5,8 +5,8 @@ import (
 	"path"
 )
 
-// dropComments empties each line of the page's scripts that is only a comment. Those are a
-// third of the scripts' weight. The code is served as it is written, and keeps its line numbers.
+// dropComments empties each line of the page's scripts that is only a comment. Those are a third of the
+// scripts' weight. The code loses its indentation too, but is otherwise served as it is written, and keeps its line numbers.
 func dropComments(files map[string][]byte) {
 	for name, content := range files {
 		if name == "wasm_exec.js" { // Go's loader keeps its first paragraph, which has its release and its copyright
@@ -32,7 +32,7 @@ func withoutComments(script []byte) (code []byte) {
 		case bytes.HasPrefix(text, []byte("//")):
 			line = []byte("\n")
 		}
-		code = append(code, line...)
+		code = append(code, bytes.TrimLeft(line, " \t")...)
 	}
 	return code
 }

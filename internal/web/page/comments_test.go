@@ -9,7 +9,7 @@ import (
 
 func TestOnlyCommentsLeaveAScript(t *testing.T) {
 	const script = "// a\n/**\n * b\n */\nconst c = 1 // d\n  * 2;\n  /** e */\n/** @type {F} */ (f).g();\n/* h\n*/ i();\n"
-	if got := string(withoutComments([]byte(script))); got != "\n\n\n\nconst c = 1 // d\n  * 2;\n\n/** @type {F} */ (f).g();\n\n i();\n" {
+	if got := string(withoutComments([]byte(script))); got != "\n\n\n\nconst c = 1 // d\n* 2;\n\n/** @type {F} */ (f).g();\n\ni();\n" {
 		t.Errorf("got %q", got)
 	}
 	files := map[string][]byte{}

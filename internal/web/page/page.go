@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"referendum/federation"
+	"referendum/internal/room"
 	"referendum/internal/web/static"
 	"referendum/internal/web/texts"
 )
@@ -145,6 +146,7 @@ func newSite(config Config, client fs.FS) (*Site, error) {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", s.serveFile)
+	mux.Handle("/"+room.FileName, &room.Billboard{Manifest: config.Manifest})
 	if config.Bridge {
 		mux.Handle("/bridge/{address}/{rest...}", newBridge(config.Manifest))
 	}

@@ -34,7 +34,7 @@ func (t *trial) signsOfTrouble(witnesses []*Witness) (places []Place) {
 }
 
 func (w *Witness) wasHindered(lastCall float64) bool {
-	return w.began <= lastCall && w.joined > lastCall+passedOn ||
+	return w.began <= lastCall && w.joined > lastCall+passedOn || w.uncalled > max(lastCall-recovery, 0) ||
 		slices.ContainsFunc(w.retries, func(r retry) bool { return r.at > lastCall-recovery }) ||
 		slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.code == protocol.Unheard })
 }

@@ -53,7 +53,10 @@ func (t *trial) noteTurnedAway(w *Witness, places map[Place]bool) {
 		window = largeRecovery
 	}
 	for _, referendum := range w.chosen {
-		if slices.ContainsFunc(w.retries, func(r retry) bool { return r.at > hardStopOf(t.scenario, referendum)-window && !t.wasFaulty(r) }) {
+		from := hardStopOf(t.scenario, referendum) - window
+		// One who loses the billboard just before her turn may stay away as long.
+		awaitedTurn := w.uncalled > max(from, 0) && w.began <= t.scenario.LastCall(referendum)
+		if awaitedTurn || slices.ContainsFunc(w.retries, func(r retry) bool { return r.at > from && !t.wasFaulty(r) }) {
 			places[Place{w.Office, referendum}] = true
 		}
 	}

@@ -55,6 +55,7 @@ type Witness struct {
 	began, ended float64
 	settled      float64 // when they began or last came back, if they then stayed
 	joined       float64 // when a door first took their join, or 0
+	uncalled     float64 // when they last waited for their turn, or 0
 	retries      []retry
 	vanished     []float64 // when they left without a goodbye
 	setBack      float64   // when they last lost a connection or a run, or were turned away, or 0
@@ -131,7 +132,7 @@ func (c *Checker) Testify(v *history.Voter) *Witness {
 	h := hearing{Checker: c, voter: v, findings: findings{scenario: c.scenario}, Witness: &Witness{
 		Office: v.Office, resident: v.Resident, credential: v.Credential, kind: v.Kind,
 		chosen: slices.Sorted(maps.Keys(v.Choices)), arrival: v.Arrival, began: v.Began, ended: v.Ended, settled: settled(v),
-		unanswered: v.Unanswered(c.scenario),
+		unanswered: v.Unanswered(c.scenario), uncalled: v.Uncalled, setBack: v.Uncalled,
 	}}
 	for i := range v.Events {
 		h.hear(&v.Events[i])

@@ -28,6 +28,7 @@ type Crowd struct {
 	history  *history.Writer
 	memo     *sig.Memo
 	cuts     map[int]cuts // by office
+	cache    cache
 }
 
 // New returns a Crowd that writes what its voters see to a history.
@@ -52,6 +53,11 @@ func (c *Crowd) Run(ctx context.Context, parties []plan.Party) {
 		}
 	}
 	slices.SortFunc(comers, func(a, b comer) int { return cmp.Compare(a.At, b.At) })
+	if c.scenario.Room != nil && len(parties) > 0 {
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		go c.cache.follow(following, c.manifest.Offices[parties[0].Office].WaitingRoom)
+	}
 	c.stock(ctx, comers)
 	var visits sync.WaitGroup
 	for i, next := range comers {

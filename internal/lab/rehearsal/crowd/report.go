@@ -97,6 +97,10 @@ func (l *life) eventOf(p voter.Progress) (e history.Event, kept bool) {
 		}
 	case voter.Refused:
 		e = l.refusalEvent(p)
+	case voter.AwaitingTurn:
+		l.visit.mu.Lock()
+		defer l.visit.mu.Unlock()
+		l.record.Uncalled = l.clock.Now()
 	case voter.Noticed:
 		e = history.Event{What: history.Noticed, Referenda: p.Referenda}
 	case voter.Retrying:

@@ -24,6 +24,7 @@ type visit struct {
 	key     sig.PrivateKey
 	path    path
 	web     voter.Web // a browser's
+	room    *voter.Room
 	devices sync.WaitGroup
 	second  sync.Once // starts a double caster's other device
 
@@ -53,6 +54,7 @@ func (c *Crowd) play(ctx context.Context, who comer) {
 	if late := c.scenario.Voters.Late; late > 0 {
 		v.path.mishaps = &mishaps{chance: late, delay: retransmission + person.RoundTrip, random: c.scenario.Mishaps(office, arrival.Resident)}
 	}
+	v.room = v.roomOf(ctx)
 	phone := v.newDevice(0)
 	phone.config.Stock = who.stock
 	// The voter presses Cast on schedule. A generator that lags is a slow phone, which must not make them late.
@@ -98,7 +100,7 @@ func (v *visit) newDevice(number int) *device {
 	return &device{
 		visit: v, number: number, whims: v.scenario.Whims(v.record.Office, v.record.Resident, number),
 		config: voter.Config{
-			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo,
+			Manifest: v.manifest, Office: v.record.Office, Key: v.key, Choices: v.Choices, Memo: v.memo, Room: v.room,
 			Work: v.Work(), Stay: true, // to time the receipt of a ballot that is held
 		},
 	}

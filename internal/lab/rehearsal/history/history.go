@@ -66,8 +66,9 @@ type Voter struct {
 	Browser     bool          `json:"browser,omitempty"`
 	Slowdown    float64       `json:"slowdown,omitempty"`
 	Choices     map[int]int   `json:"choices"`
-	Bytes       int64         `json:"bytes"`           // sent and received, TLS included
-	Dials       int64         `json:"dials,omitempty"` // connections begun, whether or not they were answered
+	Bytes       int64         `json:"bytes"`              // sent and received, TLS included
+	Dials       int64         `json:"dials,omitempty"`    // connections begun, whether or not they were answered
+	Uncalled    float64       `json:"uncalled,omitempty"` // when they last showed that they were waiting for their turn
 	Events      []Event       `json:"events"`
 	Enquiries   []Enquiry     `json:"enquiries,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/rehearsal/scenario"
+	"referendum/internal/room"
 	"referendum/merkle"
 	"referendum/sig"
 )
@@ -70,6 +71,9 @@ func (p *Plan) draftOffice(office int, root Root) federation.DraftOffice {
 	}
 	draft.Replicas, draft.Doors = draft.Replicas[:p.Scenario.Replicas], draft.Replicas[p.Scenario.Replicas:]
 	if row.Municipal {
+		if p.Scenario.Room != nil {
+			draft.WaitingRoom = "http://" + p.RoomAddress() + "/" + room.FileName
+		}
 		draft.RollSize, draft.RollRoot = root.Size, root.Hash
 		draft.Gateway = sig.NewExchange(Secrets(row.ID, 0).Gateway).Public
 		return draft
@@ -79,6 +83,9 @@ func (p *Plan) draftOffice(office int, root Root) federation.DraftOffice {
 	}
 	return draft
 }
+
+// RoomAddress returns where the first machine serves the waiting room.
+func (p *Plan) RoomAddress() string { return fmt.Sprint(p.Hosts[0].Name, ":", p.Hosts[0].Port-1) }
 
 // ParseRoots reads Roots from JSON.
 func ParseRoots(text []byte) (*Roots, error) {

@@ -30,6 +30,7 @@ type Scenario struct {
 	Mixing      Mixing         `json:"mixing"`
 	Links       Links          `json:"links_ms"`
 	Packets     map[string]int `json:"packets_per_s"` // on the link of each of an office's servers
+	Room        *Room          `json:"waiting_room"`
 	Referenda   []Question     `json:"referenda"`
 	Arrivals    [][]float64    `json:"arrivals"`
 	Surges      []Surge        `json:"surges"`
@@ -56,6 +57,12 @@ type Mixing struct {
 type Links struct {
 	Office     float64 `json:"office"`
 	Federation float64 `json:"federation"`
+}
+
+// A Room is the waiting room of all offices.
+type Room struct {
+	Down []float64 `json:"down_s"` // from and until when it is dead, or nil
+	Lies bool      `json:"lies"`   // it takes every sheet, and shows none
 }
 
 // A Surge multiplies the arrival rate under one office.

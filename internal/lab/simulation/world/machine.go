@@ -35,6 +35,8 @@ type Machine struct {
 	Lag time.Duration
 	// Overload is zero while it has room for all voters.
 	Overload Overload
+	// Room, if set, gives each of its processes the way to a waiting room.
+	Room func(host.Host) host.Room
 	// Stopped, if set, is told whenever a process ends: with the program's
 	// error, or with nil if it was killed.
 	Stopped func(error)
@@ -161,6 +163,13 @@ func (p *process) alive() bool { return p.machine.process == p }
 
 func (p *process) Troubled() time.Duration   { return max(p.troubled, p.turnedAway) }
 func (p *process) TurnedAway() time.Duration { return p.turnedAway }
+
+func (p *process) Room() host.Room {
+	if p.machine.Room == nil {
+		return nil
+	}
+	return p.machine.Room(p)
+}
 
 func (p *process) whenAwake(fn func()) {
 	p.pause.do(func() {

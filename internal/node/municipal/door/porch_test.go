@@ -67,6 +67,7 @@ func (p *porch) Rand() io.Reader                         { return p.world.NewRan
 func (p *porch) Reply(c host.Conn, frame []byte)         { p.heard[c] = append(p.heard[c], frame) }
 func (p *porch) Hangup(c host.Conn)                      { p.hungUp[c] = true }
 func (p *porch) Troubled() time.Duration                 { return p.lastTrouble }
+func (p *porch) Room() host.Room                         { return nil }
 func (p *porch) TurnedAway() time.Duration               { return p.lastTrouble }
 func (p *porch) Work(work, done func())                  { work(); p.world.After(0, done) }
 func (p *porch) Arriving(time.Duration) bool             { return p.arriving }

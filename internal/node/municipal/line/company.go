@@ -37,7 +37,7 @@ func (l *Line) serveLine(now time.Time) {
 	if !l.relayAnswers() {
 		l.askFirst(shuffling, l.roomToLodge(), open)
 	}
-	for l.hasRoom() && !l.Runs.Full() && l.Runs.Ready() {
+	for l.hasRoom() && !l.seatsAreTaken() && !l.Runs.Full() && l.Runs.Ready() {
 		voters, lanes := l.nextRun(shuffling, now)
 		if voters == nil {
 			break
@@ -62,7 +62,7 @@ func (l *Line) hasRoom() bool {
 
 // isBehind reports whether so many runs wait for their entries that the next would only wait behind them.
 // Such an office lets few voters in, so its line may be short while thousands wait outside. Short batches and
-// lodgements cost more for each ballot, and would put it further behind.
+// lodgements cost more for each ballot, and would put it further behind. So they do while a run is under way and others wait for their turn.
 func (l *Line) isBehind() bool {
 	unapplied := 0
 	for _, b := range l.batches {
@@ -70,7 +70,7 @@ func (l *Line) isBehind() bool {
 			unapplied += b.lanes.Len()
 		}
 	}
-	return unapplied >= busyBacklog
+	return unapplied >= busyBacklog || l.turns.Holds() && len(l.batches) > 0
 }
 
 // taking returns the lanes that take ballots now.

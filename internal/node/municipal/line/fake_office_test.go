@@ -301,3 +301,5 @@ func (o *office) applied(id shuffle.RunID, void bool) {
 	r.ended = true
 	o.line.Applied(id)
 }
+
+func (fakeHost) Room() host.Room { return nil }

@@ -31,6 +31,7 @@ func (l *Line) Share() Share {
 	switch {
 	case own == 0: // voters dial it half as often as each other replica already
 	case l.isAboutToClose(): // the close does not allow for a punctual voter's further dial
+	case l.turns.IsCalling(): // its sheets say that it leads
 	case l.doors.down&(1<<len(l.office.Replicas)-1) != 0:
 		share.PassOn = 1.0 / 3 // the followers that are left have less room
 	default:

@@ -46,6 +46,9 @@ func (l *Line) become(v *voter, next state) {
 	}
 	if v.state.isPresent() {
 		delete(l.present, v.index)
+		if v.state == seated && next == following || v.state == handedIn {
+			l.turns.Served(l.Host.Now() - v.joined)
+		}
 	}
 	if next == gone && v.state != gone {
 		l.release(v)

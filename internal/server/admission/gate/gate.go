@@ -54,6 +54,7 @@ type Config struct {
 // A Gate is a listener.
 type Gate struct {
 	*port
+	called
 	config Config
 	most   atomic.Int64 // the governor's limit
 
@@ -162,6 +163,7 @@ func (g *Gate) review() {
 	seen := g.observe(g.port, g.config, now, g.share)
 	share := g.take(seen)
 	g.most.Store(int64(min(g.limit(), math.MaxInt32)))
+	g.called.review(seen, g.limit(), now)
 	if seen.dropped > 0 {
 		g.countDrops(seen)
 		g.config.Dropping()
@@ -171,6 +173,7 @@ func (g *Gate) review() {
 		g.ticker.Reset(tick)
 	} else {
 		g.ticker, g.watch = nil, watch{}
+		g.strained.Store(false)
 	}
 }
 

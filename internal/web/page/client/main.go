@@ -29,8 +29,10 @@ type client struct {
 	voteHash   [32]byte
 	files      js.Value
 	transport  *voter.Browser
+	room       *voter.Room // nil if no office has one
 	shelf      js.Value
 	booth      *visit // of the voter who is at the screen, from the code until Cast
+	used       bool   // a voter has been in it
 	left       int    // how often a voter has left it
 	voting     int    // how many votes are under way
 	engine     engine
@@ -94,6 +96,7 @@ func (c *client) download(id string) ([]byte, error) {
 // use takes a manifest that has all that an office's voters need.
 func (c *client) use(m *federation.Manifest, office int) {
 	c.manifests[office], c.transport.Manifest = m, m // of which it needs only the hash
+	c.watchRoom(m.Offices[office].WaitingRoom)
 }
 
 // wording takes the index of a referendum that the client has named, and the reader's languages, best first.

@@ -42,15 +42,19 @@ func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte
 	}
 }
 
-// Fetch follows no redirect, by which a replica could send the voter anywhere.
 func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
+	return fetch(ctx, n.url(from, path))
+}
+
+// fetch follows no redirect, by which a server could send the voter anywhere.
+func fetch(ctx context.Context, url string) (int, []byte, error) {
 	abort := js.Global().Get("AbortController").New()
 	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
 	options := map[string]any{
 		"credentials": "omit", "referrerPolicy": "no-referrer", "cache": "no-store", "redirect": "error",
 		"signal": abort.Get("signal"),
 	}
-	response, err := await(js.Global().Call("fetch", n.url(from, path), options))
+	response, err := await(js.Global().Call("fetch", url, options))
 	if err != nil {
 		return 0, nil, err
 	}

@@ -92,7 +92,7 @@ type problem struct {
 var stageNames = map[voter.Stage]string{
 	voter.Joined: "joined", voter.Queued: "queued", voter.Invited: "invited", voter.Mixing: "mixing", voter.Lodging: "lodging",
 	voter.Resumed: "resumed", voter.Issued: "issued", voter.LeftOut: "again", voter.Voided: "again", voter.Retrying: "retrying",
-	voter.KeptOut: "keptOut",
+	voter.KeptOut: "keptOut", voter.AwaitingTurn: "turn",
 }
 
 var noticeNames = [...]string{

@@ -73,7 +73,7 @@ func (c *client) visitOf(code string) (*visit, error) {
 	if c.servedBy(config.Office) {
 		return nil, errOwnOffice
 	}
-	config.Engine = c.engine
+	config.Engine, config.Room = c.engine, c.room
 	return newVisit(code, config, voter.NewFoyer(config, c.transport), c.shelf), nil
 }
 
@@ -189,7 +189,7 @@ func (c *client) seat(v *visit) {
 	if c.booth != nil {
 		c.booth.foyer.Close()
 	}
-	c.booth = v
+	c.booth, c.used = v, c.used || v != nil
 }
 
 // enquire takes the code of the voter at the screen, and asks its office again.

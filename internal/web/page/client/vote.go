@@ -242,6 +242,8 @@ func (v *visit) reportTo(report js.Value, browser *voter.Browser) func(voter.Pro
 			stage = "blocked"
 		case refusal.Code == protocol.NotOpen:
 			stage = "early"
+		case p.Stage == voter.AwaitingTurn:
+			p.Count = int(p.Wait/time.Second) + 1
 		case cancelled:
 			stage, shown = "cancelled", true
 		}

@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"unicode"
 )
 
 // This file blanks the tables with which Go's runtime puts files, lines, inlined calls and arguments into
 // a stack trace. No flag of the linker leaves them out, and they are a fifth of the compressed client.
 // The runtime does without each of them, as it must for functions in assembly, and a trace still names
-// the functions of the runtime and of this program. What the collector, defer and a failed check of bounds need is kept.
+// the functions of this program. What the collector, defer and a failed check of bounds need is kept.
 
 // knownLayout is the Go release whose runtime/symtab.go and runtime2.go the numbers below are from.
 // Under any other the tables stay, and the client may then be over its limit.
@@ -81,12 +82,17 @@ func (p *pool) sweep() {
 	}
 }
 
-// isWorthNaming reports whether a function keeps its name. The runtime knows its own and those of
-// package reflect by their names. Any other is only ever printed, and may be empty.
-func isWorthNaming(name []byte) bool {
-	return slices.ContainsFunc([]string{"runtime", "internal/", "reflect.", "main."}, func(prefix string) bool {
-		return bytes.HasPrefix(name, []byte(prefix))
-	})
+// keptName returns what an ordinary function keeps of its name. The runtime knows its own by the package alone, and
+// leaves the unexported ones out of a trace. It knows those of package reflect by name. Any other is only ever printed, and may be empty.
+func keptName(name []byte) []byte {
+	const own = "runtime."
+	if rest, found := bytes.CutPrefix(name, []byte(own)); found && !unicode.IsUpper(rune(rest[0])) {
+		return name[:len(own)+1]
+	}
+	if slices.ContainsFunc([]string{"runtime", "internal/runtime/", "reflect.", "main."}, func(prefix string) bool { return bytes.HasPrefix(name, []byte(prefix)) }) {
+		return name
+	}
+	return nil
 }
 
 func blankTraceTables(m memory) {
@@ -101,8 +107,10 @@ func blankTraceTables(m memory) {
 		function := index + m.word(index+8*i+4)
 		special := m[function+funcKind] != 0 // such as a wrapper, whose inlined calls recover must count
 		nameAt := m.word(function + funcName)
-		if name, _, _ := bytes.Cut(names[nameAt:], []byte{0}); special || isWorthNaming(name) {
+		if name, _, _ := bytes.Cut(names[nameAt:], []byte{0}); special {
 			copy(keptNames[nameAt:], name)
+		} else {
+			copy(keptNames[nameAt:], keptName(name))
 		}
 		tables.visit(function+funcStack, true)
 		tables.visit(function+funcFile, false)

@@ -1,0 +1,152 @@
+package room
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/protocol"
+)
+
+const capacity = 240
+
+// A model is an office that serves its capacity, and nobody in her first second. A voter joins a way after a sheet has called her.
+type model struct {
+	perSecond int                         // who come, for a minute
+	billboard func(at time.Duration) bool // whether it takes sheets
+}
+
+// play returns the number in hand at each tick until all are served, and the sheets.
+func (m model) play() (inHand []int, sheets []protocol.Sheet) {
+	start, random := federationtest.Opens, rand.New(rand.NewPCG(1, 2))
+	type comer struct{ began, turn time.Time }
+	var waiting []comer
+	for i := range 60 * m.perSecond {
+		began := start.Add(time.Duration(i) * time.Second / time.Duration(m.perSecond))
+		waiting = append(waiting, comer{began, began.Add(time.Duration(random.Int64N(int64(protocol.TurnSpread))))})
+	}
+	c, read, out := Caller{Batch: 100}, make([]protocol.Sheet, way/Tick), protocol.Sheet{}
+	var seated []time.Time
+	for now := start; len(waiting)+len(seated) > 0 && len(inHand) < 10_000; now = now.Add(Tick) {
+		called := now.Add(protocol.TurnSpread)
+		if sheet := read[len(read)-int(way/Tick)]; sheet.Lag > 0 {
+			called = calledBy(sheet, now.Add(-way))
+		}
+		waiting = slices.DeleteFunc(waiting, func(v comer) bool {
+			joins := v.began.Before(now) && !v.turn.After(called)
+			if joins {
+				c.Admit(v.began, v.turn)
+				seated = append(seated, now)
+			}
+			return joins
+		})
+		for n := 0; n < capacity/int(time.Second/Tick) && len(seated) > 0 && now.Sub(seated[0]) >= 3*Tick; n++ {
+			c.Served(min(now.Sub(seated[0]), time.Second))
+			seated = seated[1:]
+		}
+		if sheet, full := c.Call(Sight{now, len(seated), len(seated) > 4*capacity}, func(time.Time) time.Duration { return 30 * time.Second }); full {
+			if sheets = append(sheets, sheet); m.billboard == nil || m.billboard(now.Sub(start)) {
+				c.Published(sheet.At)
+				out = sheet
+			}
+		}
+		read, inHand = append(read, out), append(inHand, len(seated))
+	}
+	return inHand, sheets
+}
+
+func TestACalmOfficeNeverCalls(t *testing.T) {
+	if _, sheets := (model{perSecond: 200}).play(); len(sheets) > 0 {
+		t.Error("it has put a sheet on the billboard")
+	}
+}
+
+func TestAFullOfficeKeepsItsSeatsFilledHoweverManyWait(t *testing.T) {
+	blinks := func(at time.Duration) bool { return at < 40*time.Second || at >= 50*time.Second }
+	for _, m := range []model{{300, nil}, {720, nil}, {2400, nil}, {720, blinks}} {
+		inHand, _ := m.play()
+		took, least := time.Duration(len(inHand))*Tick, 60*time.Second*time.Duration(m.perSecond)/capacity
+		if most := slices.Max(inHand[30*time.Second/Tick:]); most > 4*capacity || took > least*5/4 {
+			t.Errorf("at %d a second it had up to %d in hand after the onset, and took %v of at least %v", m.perSecond, most, took, least)
+		}
+	}
+}
+
+func TestAnOfficeWithoutABillboardActsAsIfItHadNoRoom(t *testing.T) {
+	c, now := Caller{Batch: 100}, federationtest.Opens
+	for range 100 {
+		now = now.Add(Tick)
+		if _, full := c.Call(Sight{now, 1000, true}, func(time.Time) time.Duration { return time.Minute }); !full {
+			t.Fatal("it has stopped trying the billboard")
+		}
+		if c.IsCalling() || !c.Admit(now, now.Add(protocol.TurnSpread)) {
+			t.Fatal("it goes by sheets that no voter has")
+		}
+	}
+}
+
+func signedBy(f *federationtest.Federation, sheet protocol.Sheet, office int, replicas ...int) federation.Statement {
+	signed := federation.Statement{Office: office, Body: sheet.Body()}
+	for _, replica := range replicas {
+		signed.Signatures = append(signed.Signatures, f.Signer(office, replica).Statement(protocol.PurposeSheet, signed.Body).Signatures...)
+	}
+	return signed
+}
+
+func TestTheBillboardHasOnlyAnOfficesOwnLatestSheet(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(40))
+	billboard := &Billboard{Manifest: f.Manifest}
+	ask := func(method string, body []byte) *httptest.ResponseRecorder {
+		w := httptest.NewRecorder()
+		billboard.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), method, "/turns", bytes.NewReader(body)))
+		return w
+	}
+	at := func(after time.Duration) protocol.Sheet { return protocol.Sheet{At: federationtest.Opens.Add(after)} }
+	ask(http.MethodPost, signedBy(f, at(time.Minute), 0, 0, 1).Append(nil))
+	ask(http.MethodPost, signedBy(f, at(time.Second), 0, 0, 2).Append(nil))
+	foreign, unknown := signedBy(f, at(time.Hour), 1, 0, 1), signedBy(f, at(time.Hour), 0, 0, 1)
+	foreign.Office, unknown.Office = 0, 99
+	for _, forged := range []federation.Statement{foreign, unknown, signedBy(f, at(time.Hour), 0, 0), signedBy(f, at(time.Hour), 0, 1, 1)} {
+		if ask(http.MethodPost, forged.Append(nil)).Code != http.StatusBadRequest {
+			t.Errorf("it took %+v", forged)
+		}
+	}
+	if got := protocol.FindSheet(f.Manifest, 0, ask(http.MethodGet, nil).Body.Bytes(), nil); !got.At.Equal(at(time.Minute).At) {
+		t.Errorf("it has %+v", got)
+	}
+	if len(billboard.File(time.Now().Add(pinnedFor))) > 0 {
+		t.Error("it keeps the sheet of an office that has fallen silent")
+	}
+}
+
+func FuzzFindSheet(f *testing.F) {
+	all := federationtest.New(federationtest.Flat(40))
+	f.Add(signedBy(all, protocol.Sheet{At: federationtest.Opens}, 0, 0, 1).Append(nil))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if s := protocol.FindSheet(all.Manifest, 0, file, nil); !s.At.IsZero() && !s.At.Equal(federationtest.Opens) {
+			t.Errorf("nobody signed %+v", s)
+		}
+		(&Billboard{Manifest: all.Manifest}).Pin(file, federationtest.Opens)
+	})
+}
+
+func TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost(t *testing.T) {
+	const ticks = int(10 * time.Minute / Tick)
+	c, now, paused := Caller{Batch: 100}, federationtest.Opens, 0
+	for tick := range ticks {
+		now = now.Add(Tick)
+		sheet, _ := c.Call(Sight{now, 150, tick%20 != 19}, func(time.Time) time.Duration { return time.Minute })
+		if c.Published(sheet.At); sheet.Pace == 0 {
+			paused++
+		}
+	}
+	if paused == 0 || paused > ticks/3+int(longestPause/Tick) {
+		t.Errorf("it paused in %d of %d ticks", paused, ticks)
+	}
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"referendum/internal/node/host"
+	"referendum/internal/server/admission/gate"
+	"referendum/internal/transport"
+	"referendum/protocol"
+)
+
+// A waitingRoom is the [host.Room] of a real process.
+type waitingRoom struct {
+	turns   *turns
+	address string
+	client  *http.Client
+	failing bool // the last post did
+}
+
+func newWaitingRoom(t *turns, dial transport.DialFunc) host.Room {
+	address := t.manifest.Offices[t.self.Office].WaitingRoom
+	if address == "" {
+		return nil
+	}
+	return &waitingRoom{turns: t, address: address, client: &http.Client{
+		Timeout:       protocol.SheetFresh,
+		Transport:     &http.Transport{DialContext: dial.DialContext, ForceAttemptHTTP2: true, IdleConnTimeout: time.Minute},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+// Room implements host.Host.
+func (t *turns) Room() host.Room { return t.room }
+
+func (w *waitingRoom) gate() *gate.Gate { return w.turns.admission.Gate }
+
+func (w *waitingRoom) Strained() bool { return w.gate() != nil && w.gate().Strained() }
+
+func (w *waitingRoom) Expect(seats, rate int) {
+	if w.gate() != nil {
+		w.gate().Expect(seats, rate)
+	}
+}
+
+func (w *waitingRoom) Post(sheet []byte, posted func()) {
+	var err error
+	w.turns.runAside(func() { err = w.post(sheet) }, func() {
+		if err == nil {
+			posted()
+		} else if !w.failing {
+			w.turns.log.Warn("the office is full, and cannot post to its waiting room, so it serves fewer voters than it could", "cause", err)
+		}
+		w.failing = err != nil
+	})
+}
+
+func (w *waitingRoom) post(sheet []byte) error {
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, w.address, bytes.NewReader(sheet))
+	if err != nil {
+		return err
+	}
+	answer, err := w.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusNoContent { // a server of plain files may answer anything with a page
+		return fmt.Errorf("%s answers %s", w.address, answer.Status)
+	}
+	return nil
+}
