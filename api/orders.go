@@ -15,9 +15,9 @@ const (
 	CancellationDir = "cancellations/"
 )
 
-// NoticeDir is where any office takes a notice of an extension, under the town's id, and
+// AnnouncementDir is where any office takes an announcement of an extension, under the town's id, and
 // shows the latest, under an office's id and a referendum's.
-const NoticeDir = "extensions/"
+const AnnouncementDir = "extensions/"
 
 // An OrderAnswer is a replica's JSON answer to an order that it does not refuse.
 type OrderAnswer struct {
@@ -43,7 +43,7 @@ func (r Reader) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 // That office, its parent and its holders know of it.
 func (r Reader) Extension(office, referendum int) (*record.Order, error) {
 	m := r.Manifest
-	return read(r, NoticeDir+m.Offices[office].ID+"/"+m.Referenda[referendum].ID, record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
+	return read(r, AnnouncementDir+m.Offices[office].ID+"/"+m.Referenda[referendum].ID, record.MaxDocumentSize, func(text []byte) (*record.Order, error) {
 		order, err := record.OpenOrder(m, text)
 		if err == nil && (order.Extend == nil || order.Extend.Referendum != referendum || !m.Covers(order.Office, office) && !m.Covers(office, order.Office)) {
 			return nil, errors.New("this is another order")

@@ -50,7 +50,7 @@ type Options struct {
 	Progress func(done, total int64)
 
 	// amended is called with the state of each recounted log after all its orders. Calls for different offices overlap.
-	amended func(referendum int, _ *federation.Roll, _ *record.Amendments)
+	amended func(referendum int, _ *federation.Roll, _ *record.Entitlements)
 }
 
 // A Batch is one checked batch of one referendum, with its counted ballots.

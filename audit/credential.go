@@ -68,7 +68,7 @@ func UsesOf(ctx context.Context, source Source, office int, credential sig.Publi
 		NotServed: func(_, referendum int, who sig.PublicKey) {
 			uses[referendum].Asked = uses[referendum].Asked || who == credential
 		},
-		amended: func(referendum int, roll *federation.Roll, after *record.Amendments) {
+		amended: func(referendum int, roll *federation.Roll, after *record.Entitlements) {
 			if place, found := roll.Index(credential); found {
 				u := &uses[referendum]
 				u.Cancelled, u.PaperUnknown = after.Cause(place), after.TakesLateOrders()

@@ -67,7 +67,7 @@ func (r *Report) Marked(referendum int) (towns []int) {
 func (c *recount) checkMarks() error {
 	s := c.seal
 	c.tally.Uncounted, c.tally.CutShort, c.tally.Weighed, c.tally.NonVoters = s.Uncounted, s.CutShort, s.Weighed, s.NonVoters
-	absent := s.Absent(uint64(c.amendments.Electorate()))
+	absent := s.Absent(uint64(c.entitlements.Electorate()))
 	withCancelled := s.Absent(s.Electorate + s.Roll.Added() - s.Paper) // as up to 0.9.0
 	switch coversAll := s.Uncounted == absent || s.Uncounted == withCancelled; {
 	case c.changes.Withdrawn != "" && !coversAll:
@@ -80,5 +80,5 @@ func (c *recount) checkMarks() error {
 
 // absent reports whether a finished recount has a place on the roll as an eligible voter who has neither a token nor a request in the log.
 func (c *recount) absent(place int) bool {
-	return c.amendments.Entitled(place) && !c.served[place] && !c.listed[place]
+	return c.entitlements.Entitled(place) && !c.served[place] && !c.listed[place]
 }

@@ -103,17 +103,17 @@ func (w *walker) isDownload() bool {
 func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool) {
 	at := place{o.office, c.seal.Referendum}
 	listed, known := o.readLateOrders(ctx, at)
-	c.amendments.Close()
+	c.entitlements.Close()
 	var unfit, claimed, taken int
 	for _, late := range listed {
 		claimed += late.Cards
 		order, err := record.OpenOrder(o.manifest, late.Text)
-		if err != nil || c.amendments.Check(order) != nil {
+		if err != nil || c.entitlements.Check(order) != nil {
 			unfit++
 			continue
 		}
 		o.checkSigners(at, &order.Document)
-		if ended := c.amendments.Apply(order); order.Register != nil {
+		if ended := c.entitlements.Apply(order); order.Register != nil {
 			taken += len(ended)
 		}
 		c.noteMove(order, true)
@@ -129,16 +129,16 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool
 		o.note(at, "its record of orders after the close says that %d cards were taken, and they are %d", claimed, taken)
 	}
 	if known {
-		_, c.changes.Late = c.amendments.Counts()
+		_, c.changes.Late = c.entitlements.Counts()
 		o.noteLate(at, c)
 	}
 	for place := 0; o.options.Cancelled != nil && place < o.roll.Len(); place++ {
-		if cause := c.amendments.Cause(place); cause != "" {
+		if cause := c.entitlements.Cause(place); cause != "" {
 			o.options.Cancelled(at.office, at.referendum, o.roll.Key(place), cause)
 		}
 	}
 	if o.options.amended != nil {
-		o.options.amended(at.referendum, o.roll, c.amendments)
+		o.options.amended(at.referendum, o.roll, c.entitlements)
 	}
 	return known
 }

@@ -17,17 +17,17 @@ type recount struct {
 	seal     *record.Seal
 	opening  *record.Opening // nil if the seal names no closing
 
-	tally       record.Tally
-	sum         elgamal.Sum     // of the encrypted ballots
-	tokens      record.Tokens   // the same
-	runs        []shuffle.RunID // the batches of those tokens, by their numbers
-	served      []bool          // by place on the roll: who has had a token
-	listed      map[int]bool    // the places of those who were not served
-	held        []int           // those of them whose ballots the pool held
-	amendments  *record.Amendments
-	changes     Changes
-	moves       moves
-	lastRequest sig.PublicKey
+	tally        record.Tally
+	sum          elgamal.Sum     // of the encrypted ballots
+	tokens       record.Tokens   // the same
+	runs         []shuffle.RunID // the batches of those tokens, by their numbers
+	served       []bool          // by place on the roll: who has had a token
+	listed       map[int]bool    // the places of those who were not served
+	held         []int           // those of them whose ballots the pool held
+	entitlements *record.Entitlements
+	changes      Changes
+	moves        moves
+	lastRequest  sig.PublicKey
 
 	opened    lodging.Opened
 	omissions []omission
@@ -42,7 +42,7 @@ func newRecount(m *federation.Manifest, roll *federation.Roll, seal *record.Seal
 		listed: map[int]bool{}, served: make([]bool, roll.Len()),
 		changes: Changes{Office: m.Offices[seal.Office].ID, Referendum: m.Referenda[seal.Referendum].ID, Cancelled: map[record.Cause]int{}},
 	}
-	c.amendments = record.NewAmendments(m, seal.Office, seal.Referendum, roll, func(place int) bool { return c.served[place] })
+	c.entitlements = record.NewEntitlements(m, seal.Office, seal.Referendum, roll, func(place int) bool { return c.served[place] })
 	return c
 }
 
@@ -68,7 +68,7 @@ func (c *recount) add(b Batch) error {
 // finish makes the checks that need the whole log.
 func (c *recount) finish() error {
 	for place, served := range c.served {
-		if served && !c.amendments.Entitled(place) {
+		if served && !c.entitlements.Entitled(place) {
 			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
 		}
 	}
@@ -110,12 +110,12 @@ func (c *recount) finish() error {
 func (c *recount) checkDropped() error {
 	var dropped, voided uint64
 	for _, place := range c.held {
-		if c.amendments.Entitled(place) {
+		if c.entitlements.Entitled(place) {
 			dropped++
 		}
 	}
 	for place := range c.listed {
-		if !c.amendments.Entitled(place) {
+		if !c.entitlements.Entitled(place) {
 			voided++
 		}
 	}

@@ -35,7 +35,7 @@ func (o *municipal) checkSplit(ctx context.Context, c *recount) {
 		o.commitments, err = read(ctx, o.walker, o.office, api.Reader.TownCommitments)
 	}
 	if err == nil {
-		onPaper := func(index int) bool { return c.amendments.Cause(index) == record.Paper }
+		onPaper := func(index int) bool { return c.entitlements.Cause(index) == record.Paper }
 		split, err = read(ctx, o.walker, o.office, func(r api.Reader) (*federation.Split, error) {
 			return r.Split(at.referendum, func(s *federation.Split) error { return s.Check(o.commitments, onPaper) })
 		})

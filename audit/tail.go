@@ -60,10 +60,10 @@ func (c *recount) addTail(t *tail, orders []*record.Order) error {
 }
 
 func (c *recount) addOrder(order *record.Order) error {
-	if err := c.amendments.Check(order); err != nil {
+	if err := c.entitlements.Check(order); err != nil {
 		return err
 	}
-	ended := c.amendments.Apply(order)
+	ended := c.entitlements.Apply(order)
 	c.tally.CountOrder(order)
 	c.noteMove(order, false)
 	switch {
@@ -92,7 +92,7 @@ func (c *recount) addRequest(q *federation.Request, held bool) error {
 	switch {
 	case c.tally.NotServed > 0 && bytes.Compare(c.lastRequest[:], q.Credential[:]) >= 0:
 		return errors.New("the request is repeated or out of order")
-	case !found || !c.amendments.Entitled(place):
+	case !found || !c.entitlements.Entitled(place):
 		return errors.New("the request is not that of an eligible voter")
 	case q.Lanes&office.LanesOf(c.seal.Referendum) == 0:
 		return errors.New("the request is not for this referendum")

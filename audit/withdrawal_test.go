@@ -42,7 +42,7 @@ func TestAWithdrawnVoteIsReportedAndLeavesNobodyOutInSilence(t *testing.T) {
 func TestNoOrderGivesAVoterOnPaperACredential(t *testing.T) {
 	f := corrected()
 	roll := f.Rolls[0]
-	amendments := record.NewAmendments(f.Manifest, 0, 0, roll, nil)
+	amendments := record.NewEntitlements(f.Manifest, 0, 0, roll, nil)
 	for place := range roll.Electorate() {
 		lost := record.Cancellation{Credential: roll.Key(place), Cause: record.Lost, Replacement: roll.Key(roll.Electorate())}
 		err := amendments.Check(must.Get(record.NewCancellation(f.Manifest, 0, lost)))

@@ -122,7 +122,7 @@ func TestEveryOfficeHasSixKeepersFromSevenOfficesUp(t *testing.T) {
 			if len(o.Keepers) != federation.MaxKeepers {
 				t.Fatalf("office %d of %d has the keepers %v", i, towns+1, o.Keepers)
 			}
-			if kept := len(m.Witnessed(federation.ReplicaID{Office: i})); i != m.Top && kept > 2*federation.MaxKeepers {
+			if kept := len(m.KeptBy(federation.ReplicaID{Office: i})); i != m.Top && kept > 2*federation.MaxKeepers {
 				t.Fatalf("office %d of %d keeps %d logs", i, towns+1, kept)
 			}
 		}

@@ -35,7 +35,7 @@ type Office struct {
 	Replicas   []Replica
 	Officials  []sig.PublicKey // OfficialsQuorum of them can record a child as failed
 	Exchange   sig.ExchangeKey // a dealer seals to it what the office is to know as a holder
-	Keepers    []int           // the other offices that remember its log; see [Manifest.WitnessOffices]
+	Keepers    []int           // the other offices that remember its log; see [Manifest.KeeperOffices]
 	Electorate uint64          // the residents on its roll, or the sum beneath; a question has its own [Manifest.Electorate]
 	TestCodes  uint64          // the same of the keys that can vote only in the manifest's test
 	Referenda  []int           // those it holds a log or slots for, ascending

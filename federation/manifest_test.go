@@ -101,7 +101,7 @@ func TestVersion4KeepsItsBytesHoldersAndKeepersButTakesNoVoter(t *testing.T) {
 	if m.Fingerprint() != "4bfd 4642 0fa9 a5f2 f2e1 b7d0 4e07 0d7d" || m.TakesVoters() {
 		t.Errorf("the fingerprint is %s, and it takes voters: %v", m.Fingerprint(), m.TakesVoters())
 	}
-	got := fmt.Sprint(m.Holders(3), m.WitnessOffices(3), m.Witnessed(federation.ReplicaID{Office: 2}))
+	got := fmt.Sprint(m.Holders(3), m.KeeperOffices(3), m.KeptBy(federation.ReplicaID{Office: 2}))
 	if want := "[4 0 1] [4 0 1 2] [1 0 4 3]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

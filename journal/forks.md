@@ -1,7 +1,7 @@
 # Forks: strict quorums, and proofs that each follower checks
 
 Two marked tests lost saved ballots. In *short-fork* a leader showed its followers different logs, and had the one without a run sealed. In *witness-office-restored-too* an entry rested on one witness office, which was then restored.
-Only the leader applied the rule, a note named no content, and two quorums of witnesses need not meet. [keepers.md](keepers.md) has the design that was the start, and the [package's README](../internal/node/witness/README.md) the rule as built.
+Only the leader applied the rule, a note named no content, and two quorums of witnesses need not meet. [keepers.md](keepers.md) has the design that was the start, and the [package's README](../internal/node/keeping/README.md) the rule as built.
 
 ## Where the proofs live
 

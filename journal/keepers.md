@@ -6,7 +6,7 @@ As *keepers* they store the log itself, encrypted. Restart, restore and rebuild 
 ## The split
 
 The rule was spread over methods of `Replica` that also read the clock and stepped Raft. A reading was one expression of six terms, and one of an election's exits had [passed a fence](bugs/unanimous-election-passes-a-fence.md).
-It is now the package [`witness`](../internal/node/witness/README.md).
+It is now the package [`witness`](../internal/node/keeping/README.md).
 
 | option | verdict |
 | --- | --- |

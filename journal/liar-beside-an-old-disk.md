@@ -16,7 +16,7 @@ The cause is the light path. When all replicas have signed an entry, a follower 
 | 4 | 5 or 6 | [Can fork the log](#four-keepers) |
 | 6 | 7 or more | Forks nothing, except under an order |
 
-Where it forks nothing, every certificate and every mandate carries the keepers' signed reports. [The rule's README](../internal/node/witness/README.md#a-liar-beside-an-old-disk) has the proof. It needs the keepers' disks to be sound.
+Where it forks nothing, every certificate and every mandate carries the keepers' signed reports. [The rule's README](../internal/node/keeping/README.md#a-liar-beside-an-old-disk) has the proof. It needs the keepers' disks to be sound.
 That holds under manifest 6. The logs of earlier votes have proofs without reports, so their followers must still take those. Demanding reports from some entry on was not tried: those votes have at most four keepers, and most have exactly four.
 
 `TestStormWithALiarBesideOldDisks` has a liar give two entries for each position to random followers and keepers, and restores a follower in between. Without the change 56 of its first 300 seeds fork the log. With it, none of 3,000 does.

@@ -10,7 +10,7 @@ The aim, from seven offices up, is that an office saves, elects, restarts, seals
 
 ## The design
 
-A reading never needs more than four keeper offices. Any beyond four are *spare*, and whatever a note needs of some number of offices, it needs of that many more. [The rule's README](../internal/node/witness/README.md#five-or-six-keeper-offices) has the formulas and their proof. No message and no entry changes.
+A reading never needs more than four keeper offices. Any beyond four are *spare*, and whatever a note needs of some number of offices, it needs of that many more. [The rule's README](../internal/node/keeping/README.md#five-or-six-keeper-offices) has the formulas and their proof. No message and no entry changes.
 
 The lists do the work of a change of membership. Each keeper that is left out makes the panel smaller, so six keepers that die one after another stall nothing until two are left.
 

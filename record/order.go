@@ -182,7 +182,7 @@ func newOrder(m *federation.Manifest, o *Order, body []byte) (*Order, error) {
 }
 
 // OpenOrder reads an order, and checks that enough officials have signed it.
-// Whether it can be carried out is for [Amendments.Check] to say.
+// Whether it can be carried out is for [Entitlements.Check] to say.
 func OpenOrder(m *federation.Manifest, text []byte) (*Order, error) {
 	p, read := newDocumentParser(m, "order", text), readCancellation
 	switch label, _, _ := bytes.Cut(text, []byte("\n")); string(label) {

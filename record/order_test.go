@@ -63,7 +63,7 @@ func FuzzOpenDispatched(f *testing.F) {
 }
 
 func TestOrdersNeverAddAVoter(t *testing.T) {
-	a := record.NewAmendments(amended.Manifest, 0, 0, amended.Rolls[0], nil)
+	a := record.NewEntitlements(amended.Manifest, 0, 0, amended.Rolls[0], nil)
 	for i, step := range []struct {
 		order *record.Order
 		fits  bool
@@ -116,10 +116,10 @@ func FuzzOpenNotice(f *testing.F) {
 	fed := federationtest.New(federationtest.Flat(30, 30))
 	order := recordtest.Signed(fed, must.Get(record.NewExtension(fed.Manifest, 0, record.Extension{Closes: federationtest.Closes.Add(time.Hour), Reason: "Snow"})))
 	for office := range 4 {
-		f.Add(record.Notice{Office: office, Order: order}.Append(nil))
+		f.Add(record.Announcement{Office: office, Order: order}.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if n, err := record.OpenNotice(fed.Manifest, encoded); err == nil && (n.Office != 0 || n.Order.Hash() != order.Hash()) {
+		if n, err := record.OpenAnnouncement(fed.Manifest, encoded); err == nil && (n.Office != 0 || n.Order.Hash() != order.Hash()) {
 			t.Errorf("a notice of office %d was taken", n.Office)
 		}
 	})

@@ -42,7 +42,7 @@ func TestATestTakesNoOrderAndNoPaper(t *testing.T) {
 	m, desk := f.Manifest, recordtest.NewDesk(f, 0, 0)
 	const test, testCode = 1, 5
 	for referendum := range m.Referenda {
-		amendments := record.NewAmendments(m, 0, referendum, f.Rolls[0], func(int) bool { return false })
+		amendments := record.NewEntitlements(m, 0, referendum, f.Rolls[0], func(int) bool { return false })
 		for _, order := range []*record.Order{desk.Replacement(0, testCode), desk.Replacement(testCode, testCode+1)} {
 			if amendments.Check(order) == nil {
 				t.Errorf("referendum %d takes:\n%s", referendum, order.Encode())

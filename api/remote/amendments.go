@@ -66,7 +66,7 @@ func (c *Client) Publish(ctx context.Context, a *federation.Amendment) (unconfir
 	for server := range m.Offices[office].Servers() {
 		unconfirmed = append(unconfirmed, federation.ReplicaID{Office: office, Replica: server})
 	}
-	unconfirmed = append(unconfirmed, m.Witnesses(office)...)
+	unconfirmed = append(unconfirmed, m.KeeperReplicas(office)...)
 	for {
 		if err := m.CheckTimely(a); err != nil {
 			return unconfirmed, err
@@ -105,7 +105,7 @@ func (c *Client) postAmendment(ctx context.Context, a *federation.Amendment, ser
 
 // isKept reports whether a majority has confirmed, in more than half of an office's keepers.
 func isKept(m *federation.Manifest, office int, unconfirmed []federation.ReplicaID) bool {
-	keepers := m.WitnessOffices(office)
+	keepers := m.KeeperOffices(office)
 	lacksMajority := func(keeper int) bool {
 		confirmed := len(m.Offices[keeper].Replicas)
 		for _, id := range unconfirmed {

@@ -13,9 +13,9 @@ import (
 	"referendum/record"
 )
 
-// Notify is like [Client.Order], for a holder of the notice's office or an office above that.
-func (c *Client) Notify(ctx context.Context, office int, n record.Notice) error {
-	return c.insist(ctx, office, api.NoticeDir+c.manifest.Offices[n.Office].ID, n.Order.Encode())
+// Notify is like [Client.Order], for a holder of the announcement's office or an office above that.
+func (c *Client) Notify(ctx context.Context, office int, n record.Announcement) error {
+	return c.insist(ctx, office, api.AnnouncementDir+c.manifest.Offices[n.Office].ID, n.Order.Encode())
 }
 
 // Extension is like [api.Reader.Extension]. It returns the latest that is shown by the office, its parent, those beneath

@@ -97,7 +97,7 @@ func (c *Client) insist(ctx context.Context, office int, name string, body []byt
 	return err
 }
 
-// handOver posts an order or a notice to one replica, and fails unless it is carried out.
+// handOver posts an order or an announcement to one replica, and fails unless it is carried out.
 func (c *Client) handOver(name string, body []byte) majority.Ask[struct{}] {
 	return func(ctx context.Context, id federation.ReplicaID) (struct{}, error) {
 		_, err := c.post(ctx, id, name, body)

@@ -133,7 +133,7 @@ func (c *amendFetchCmd) Run(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	if client.LearnAmendments(ctx, append(m.WitnessOffices(office), office)...) == 0 {
+	if client.LearnAmendments(ctx, append(m.KeeperOffices(office), office)...) == 0 {
 		return fmt.Errorf("neither %s nor any of its keepers has answered", m.Offices[office].ID)
 	}
 	if len(m.Amendments()) == 0 {

@@ -55,7 +55,7 @@ func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 	client := remote.NewClient(v.manifest, remote.ClientConfig{})
 	defer client.Close()
 	north, _ := v.manifest.OfficeIndex("NORTH")
-	for _, keeper := range v.manifest.Witnesses(north) {
+	for _, keeper := range v.manifest.KeeperReplicas(north) {
 		v.await("a keeper", func() bool {
 			_, err := client.Status(t.Context(), keeper)
 			return err == nil

@@ -26,7 +26,7 @@ func learnOwnAmendment(ctx context.Context, dir *setup.Directory, dial transport
 	ctx, cancel := context.WithTimeout(ctx, amendmentWait)
 	defer cancel()
 	m := dir.Manifest
-	others := m.Witnesses(dir.ID.Office)
+	others := m.KeeperReplicas(dir.ID.Office)
 	for replica := range m.Offices[dir.ID.Office].Replicas {
 		if replica != dir.ID.Replica {
 			others = append(others, federation.ReplicaID{Office: dir.ID.Office, Replica: replica})

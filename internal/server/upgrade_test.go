@@ -31,7 +31,7 @@ func TestNoServerStartsOnAnOpenVoteOfAnOlderRelease(t *testing.T) {
 	}{
 		{0, nil, closes},
 		{0, ballotbox.OrderEntry(order), order.Extend.Closes},
-		{m.Top, record.Notice{Order: order}.Append([]byte{0x83}), order.Extend.Closes},
+		{m.Top, record.Announcement{Order: order}.Append([]byte{0x83}), order.Extend.Closes},
 	} {
 		id := federation.ReplicaID{Office: each.office}
 		dir := &setup.Directory{Path: c.directory(id)}

@@ -58,9 +58,9 @@ const (
 
 // A leader's way to other offices.
 const (
-	// A leader lacks its witnesses, or its relays, once they have owed an answer for this long.
-	WitnessSilence = 1500 * time.Millisecond
-	RelaySilence   = 3 * time.Second
+	// A leader lacks its keepers, or its relays, once they have owed an answer for this long.
+	KeeperSilence = 1500 * time.Millisecond
+	RelaySilence  = 3 * time.Second
 	// It lacks its followers once no majority has taken an entry for EntrySilence, and their links have broken.
 	EntrySilence = 5 * time.Second
 	// Neither of the first two counts for BusyLine after a sign that a long message is getting through.
@@ -69,15 +69,15 @@ const (
 	// in a row, and then does not campaign for HandoverHold.
 	HandoverBeats = 2
 	HandoverHold  = 3 * time.Second
-	// LeaveOutOffice is how long most witnesses of an office may owe an answer before it is left out.
+	// LeaveOutOffice is how long most keepers of an office may owe an answer before it is left out.
 	LeaveOutOffice = 3 * time.Second
-	// LeaveOutWitness is the same for a single one. It outlasts a restart.
-	LeaveOutWitness = 2 * time.Second
-	// IdleWitnesses is how often an idle leader calls its witnesses, to leave out an office that has gone.
-	IdleWitnesses = 30 * time.Second
-	// Unwitnessed is how long an entry that nobody waits for may go without a note.
-	Unwitnessed = 10 * time.Second
-	// Once a follower has been silent for PeerDoubt, the leader calls its witnesses. It writes a list only if enough have answered in that time.
+	// LeaveOutKeeper is the same for a single one. It outlasts a restart.
+	LeaveOutKeeper = 2 * time.Second
+	// IdleKeepers is how often an idle leader calls its keepers, to leave out an office that has gone.
+	IdleKeepers = 30 * time.Second
+	// Unkept is how long an entry that nobody waits for may go without a note.
+	Unkept = 10 * time.Second
+	// Once a follower has been silent for PeerDoubt, the leader calls its keepers. It writes a list only if enough have answered in that time.
 	PeerDoubt = time.Second
 )
 

@@ -11,7 +11,7 @@ func TestFailoverBudget(t *testing.T) {
 		voterTrip, officeTrip, outsideTrip = 200 * time.Millisecond, 4 * time.Millisecond, 20 * time.Millisecond
 		sync                               = 5 * time.Millisecond
 
-		// With a replica missing, the claim of a term and its first entry each wait for the witnesses.
+		// With a replica missing, the claim of a term and its first entry each wait for the keepers.
 		step     = officeTrip + outsideTrip + 2*sync
 		election = FirstCampaign + CampaignGap + officeTrip + 2*step
 		dial     = 3 * voterTrip
@@ -37,7 +37,7 @@ func TestFailoverBudget(t *testing.T) {
 		{"a follower's disk has been reported before a leader judges its own", Heartbeat, SlowWrites * SlowWrite},
 		{"a vote is synced before it is given up", 2 * step, VoteWait},
 		{"a replica that restarts is dialled before its head start ends", MostRedial, HeadStart},
-		{"an idle leader asks twice before it lacks its witnesses", 2 * IdleHeartbeat, WitnessSilence},
+		{"an idle leader asks twice before it lacks its keepers", 2 * IdleHeartbeat, KeeperSilence},
 		{"a successor has two campaigns before the old leader stands again", 2 * VoteWait, HandoverHold},
 	} {
 		if r.shorter >= r.than {

@@ -24,7 +24,7 @@ func TestATownsHoldersAreRelatedToEachOtherAndToTheOfficesAboveIt(t *testing.T) 
 func TestAParentIsRelatedToTheKeepersOfItsChildren(t *testing.T) {
 	n := newNetwork(t, federationtest.Tree(40, 4, 3, 3))
 	for child, o := range n.Manifest.Offices {
-		for _, keeper := range n.Manifest.WitnessOffices(child) {
+		for _, keeper := range n.Manifest.KeeperOffices(child) {
 			a, b := federation.ReplicaID{Office: keeper, Replica: 1}, federation.ReplicaID{Office: o.Parent, Replica: 2}
 			if o.Parent >= 0 && (!n.identity(a, nil).related(b) || !n.identity(b, nil).related(a)) {
 				t.Errorf("%v and %v cannot speak of office %d", a, b, child)

@@ -94,7 +94,7 @@ func (c *peerConn) send(m Message) {
 	head := messageHead(m, isAnswer)
 	c.queue(parcel{
 		head: head[:], body: m.Body, herald: c.long != nil && len(m.Body) > recordSize,
-		urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindWitness,
+		urgent: m.Kind == host.KindReplica || m.Kind == host.KindCosign || m.Kind == host.KindKeeper,
 	})
 	c.wrote.Store(true)
 	if c.owes.Store(false); !isAnswer {

@@ -271,7 +271,7 @@ func TestTheLargestEntryReachesAKeeperOnAConnectionOfItsOwn(t *testing.T) {
 	n := newNetwork(t, federationtest.Flat(40, 40, 40, 40, 40))
 	parent := federation.ReplicaID{Office: n.Manifest.Top}
 	town, keeper := n.peer(first), n.peer(parent)
-	for i, m := range []Message{{host.KindWitness, []byte("a note")}, {host.KindCopy, make([]byte, 26<<20)}} {
+	for i, m := range []Message{{host.KindKeeper, []byte("a note")}, {host.KindCopy, make([]byte, 26<<20)}} {
 		_ = town.Queue(parent, m).Flush()
 		if got := await(t, keeper.arrivals); len(got.Body) != len(m.Body) || town.Connections() != i+1 {
 			t.Errorf("%d of %d bytes have come, and there are %d connections", len(got.Body), len(m.Body), town.Connections())

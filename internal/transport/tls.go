@@ -209,7 +209,7 @@ func (id *Identity) IsOfSameOffice(state tls.ConnectionState) bool {
 }
 
 // related reports whether peer is of the same office, the parent or a child, or
-// whether either of the two is a relay or a witness of the other's office, or both
+// whether either of the two is a relay or a keeper of the other's office, or both
 // are relays of one office, or they have a town in common, or one keeps a child of the other.
 func (id *Identity) related(peer federation.ReplicaID) bool {
 	if m := id.manifest; m.IsDoor(peer) || m.IsDoor(id.self) { // which deals only with its own office's replicas
@@ -222,7 +222,7 @@ func (id *Identity) related(peer federation.ReplicaID) bool {
 	return ours == theirs || ours.Parent == peer.Office || theirs.Parent == id.self.Office ||
 		id.mixesWith(peer) || id.sharesTownWith(peer.Office) || id.keepsChildOf(peer, id.self.Office) || id.keepsChildOf(id.self, peer.Office) ||
 		id.manifest.HoldsFor(peer.Office, id.self.Office) || id.manifest.HoldsFor(id.self.Office, peer.Office) ||
-		slices.Contains(id.manifest.Witnessed(peer), id.self.Office) || slices.Contains(id.manifest.Witnessed(id.self), peer.Office) ||
+		slices.Contains(id.manifest.KeptBy(peer), id.self.Office) || slices.Contains(id.manifest.KeptBy(id.self), peer.Office) ||
 		slices.ContainsFunc(id.manifest.Offices, func(o federation.Office) bool {
 			return slices.Contains(o.Relays, id.self) && slices.Contains(o.Relays, peer)
 		})
@@ -243,7 +243,7 @@ func (id *Identity) sharesTownWith(other int) bool {
 
 // keepsChildOf reports whether an office asks a replica before it records a child as failed.
 func (id *Identity) keepsChildOf(keeper federation.ReplicaID, parent int) bool {
-	return slices.ContainsFunc(id.manifest.Witnessed(keeper), func(kept int) bool { return id.manifest.Offices[kept].Parent == parent })
+	return slices.ContainsFunc(id.manifest.KeptBy(keeper), func(kept int) bool { return id.manifest.Offices[kept].Parent == parent })
 }
 
 // mixesWith reports whether one of this replica and a related one is a relay of the other's office.

@@ -83,7 +83,7 @@ func (u *underWay) arrive(kind host.Kind) (whole func()) {
 	return func() {
 		done.Store(true)
 		first.Stop()
-		if kind == host.KindWitness { // a keeper is about to answer
+		if kind == host.KindKeeper { // a keeper is about to answer
 			u.signLater(signArrived, byte(kind))
 		} else {
 			u.sign(signArrived, byte(kind))

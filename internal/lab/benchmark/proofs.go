@@ -51,7 +51,7 @@ func (c *proofsCmd) Run(ctx context.Context, out io.Writer) error {
 	// The town is to count while the village is silent, which it does only once the village can no longer be open.
 	f.ahead = time.Until(record.EmbargoEnds(f.Manifest, 0))
 	f.kill(village)
-	// The others must leave it out as a witness before they can restart without it.
+	// The others must leave it out as a keeper before they can restart without it.
 	if err := pause.For(ctx, 2*timing.LeaveOutOffice); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ var changedSinceTheLastRelease = []string{
 	// A lodged receipt has two new kinds, and the old one keeps its bytes.
 	"AppendU32 AppendBool\t# record.Append", "# record.ReadLodgedReceipt",
 	// The embargo's messages pass only between servers. The last is its encoder: of equal layouts, only one is named.
-	"# embargo.parse", "version = 2\t# embargo", "AppendU64 AppendU32\t# witness.body",
+	"# embargo.parse", "version = 2\t# embargo", "AppendU64 AppendU32\t# keeping.body",
 	// The pulse has a new kind. A stored one of the old kind changes nothing, and no seal ever rested on it.
 	"kindPulse = 21\t# ballotbox", "# ballotbox.readPulse",
 	// A door's note of the voters whom it expected passed only between servers. The second is its encoder.

@@ -119,7 +119,9 @@ func TestAReplacedOfficialSignsNothingMore(t *testing.T) {
 
 	extension := must.Get(record.NewExtension(m, leaf, record.Extension{Closes: federationtest.Opens.Add(closes + 2*time.Second), Reason: "A storm"}))
 	recordtest.Signed(f, extension)
-	notice := func(n simulation.Node) (bool, error) { return n.Notify(record.Notice{Office: leaf, Order: extension}) }
+	notice := func(n simulation.Node) (bool, error) {
+		return n.Notify(record.Announcement{Office: leaf, Order: extension})
+	}
 	if err := r.ask(m.Holders(leaf)[0], notice); !errors.Is(err, federation.ErrReplaced) {
 		t.Fatalf("a notice by the old key gives %v", err)
 	}
@@ -351,7 +353,7 @@ func TestHoldersTakeAnOldKeysExtensionOnlyFromAMajority(t *testing.T) {
 	r := newReshuffle(t, newSpec(1, 3, 60, []int{60, 60}, 1, hours{0, time.Minute}))
 	order := must.Get(record.NewExtension(r.Manifest, leaf, record.Extension{Closes: federationtest.Opens.Add(time.Hour), Reason: "None"}))
 	const version, topicNotice = 3, 5
-	notice, holder := record.Notice{Office: leaf, Order: recordtest.Signed(r.Federation, order)}.Append([]byte{version, topicNotice}), r.Federation.Office("N1")
+	notice, holder := record.Announcement{Office: leaf, Order: recordtest.Signed(r.Federation, order)}.Append([]byte{version, topicNotice}), r.Federation.Office("N1")
 	r.replace()
 	for sender := range 2 {
 		each(r.Offices[holder], func(m *world.Machine) {

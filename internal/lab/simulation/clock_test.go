@@ -86,8 +86,8 @@ func TestAFastTimeSourceCostsNoVoteWhileAReplicaIsDown(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-// The same, while the witnesses are silent. They are back before the voters come, or after.
-func TestAFastTimeSourceCostsNoVoteWhileTheWitnessesAreSilent(t *testing.T) {
+// The same, while the keepers are silent. They are back before the voters come, or after.
+func TestAFastTimeSourceCostsNoVoteWhileTheKeepersAreSilent(t *testing.T) {
 	t.Parallel()
 	const closes = 70 * time.Second
 	for fast := range 2 {
@@ -95,7 +95,7 @@ func TestAFastTimeSourceCostsNoVoteWhileTheWitnessesAreSilent(t *testing.T) {
 			s := newTown(t, 1, 600, closes)
 			s.After(2*time.Second, s.Offices[leaf][2].Kill)
 			s.Drop = func(e world.Event) bool {
-				return e.Message == host.KindWitness && s.Now() > 4*time.Second && s.Now() < back
+				return e.Message == host.KindKeeper && s.Now() > 4*time.Second && s.Now() < back
 			}
 			for step := range 45 {
 				s.After(5*time.Second+time.Duration(step)*time.Second/2, func() { s.Offices[leaf][fast].Leap(time.Second) })

@@ -193,7 +193,7 @@ func TestRivalSealsFillOneSlot(t *testing.T) {
 	offerRivalSeals(t, func(*simulation.Simulation) {})
 }
 
-func TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoWitness(t *testing.T) {
+func TestRivalSealsFillOneSlotOnceTheDeadOfficeIsNoKeeper(t *testing.T) {
 	t.Parallel()
 	offerRivalSeals(t, func(s *simulation.Simulation) { s.Pass(closesAfter + 5*time.Second) })
 }

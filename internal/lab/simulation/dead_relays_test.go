@@ -24,7 +24,7 @@ func TestRelaysThatTurnSlowAndThenDieDoNotThrottleTheTown(t *testing.T) {
 	slow := s.Drop
 	s.Drop = func(e world.Event) bool { return fails(e) && slow(e) }
 	passUntil(s, 20*time.Second)
-	s.Drop = func(e world.Event) bool { return fails(e) && dispatchIn(e.Message, e.Body).Topic != 0 } // they are still witnesses
+	s.Drop = func(e world.Event) bool { return fails(e) && dispatchIn(e.Message, e.Body).Topic != 0 } // they are still keepers
 	leader := s.Leader(leaf)
 	for _, m := range failing {
 		leader.Turn(func() { leader.Program().LinkDown(m.ID) })

@@ -25,9 +25,9 @@ const (
 	extendedCloses      = heldCloses + 20*time.Second
 )
 
-func extensionOfM(s *simulation.Simulation) record.Notice {
+func extensionOfM(s *simulation.Simulation) record.Announcement {
 	e := record.Extension{Closes: federationtest.Opens.Add(extendedCloses), Reason: "Snow"}
-	return record.Notice{Office: leaf, Order: recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, e)))}
+	return record.Announcement{Office: leaf, Order: recordtest.Signed(s.Federation, must.Get(record.NewExtension(s.Manifest, leaf, e)))}
 }
 
 // insist does as the officials' commands do: it asks all of an office's replicas until a majority has an answer.
@@ -348,7 +348,7 @@ func TestAnOrderForPaperIsNeverRefusedAndThenCarriedOut(t *testing.T) {
 	last := len(s.Voters) + 1
 	passUntil(s, heldCloses-time.Second/2)
 	s.Drop = func(e world.Event) bool {
-		return e.Message == host.KindWitness && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
+		return e.Message == host.KindKeeper && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
 	}
 	for _, m := range s.Offices[leaf] {
 		m.Turn(func() { _, _ = paper(last)(simulation.NodeOn(m)) })
@@ -379,7 +379,7 @@ func TestAnOrderForPaperDoesNotSlipInBehindAnExtension(t *testing.T) {
 	}
 	passUntil(s, heldCloses-time.Second/2)
 	s.Drop = func(e world.Event) bool {
-		return e.Message == host.KindWitness && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
+		return e.Message == host.KindKeeper && e.Machine.Office == leaf && s.Now() < heldCloses+time.Second
 	}
 	askToExtend(s)
 	passUntil(s, heldCloses+time.Second/10)

@@ -176,7 +176,7 @@ func TestTheBookOfABusyDoorStaysSmall(t *testing.T) {
 	s := newTown(t, 1, 1000, 2*time.Minute)
 	addHonest(s, voters, sec, time.Minute)
 	s.Pass(time.Minute)
-	const most = 10 * int((timing.Unwitnessed+2*timing.QueuedEvery)/sec)
+	const most = 10 * int((timing.Unkept+2*timing.QueuedEvery)/sec)
 	if records := len(s.Offices[leaf][0].Disk.Bytes(guestbook.File)) / recordSize; records == 0 || records > most {
 		t.Errorf("after %d voters the file has %d records", voters, records)
 	}

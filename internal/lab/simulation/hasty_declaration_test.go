@@ -38,7 +38,7 @@ func declareUnheard(s *simulation.Simulation, office int) {
 			m.Turn(func() { m.Program().LinkDown(from.ID); m.Program().LinkDown(from.ID) })
 		}
 		down := append([]byte{hoursVersion, downTopic}, subject...)
-		for _, keeper := range s.Manifest.Witnesses(office) {
+		for _, keeper := range s.Manifest.KeeperReplicas(office) {
 			m.Turn(func() { m.Program().Peer(keeper, host.KindExtension, down) })
 		}
 		_ = declareAt(s, m, office) // what counts is the record

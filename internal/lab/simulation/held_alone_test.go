@@ -10,7 +10,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 )
 
-// A recovery looks for such records just when the holder's witnesses are gone.
+// A recovery looks for such records just when the holder's keepers are gone.
 func TestAHolderThatIsNotReadyShowsItsRecord(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)

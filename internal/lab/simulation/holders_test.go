@@ -65,7 +65,7 @@ func expectSealWithin(t *testing.T, s *simulation.Simulation, limit time.Duratio
 	expectSeal(t, s, 0, 24, 0)
 }
 
-// A deafHolder takes no question as a holder for a while, and is still a witness and a relay.
+// A deafHolder takes no question as a holder for a while, and is still a keeper and a relay.
 type deafHolder struct {
 	simulation.Node
 	deaf func() bool
@@ -106,7 +106,7 @@ func TestAHolderServesAfterItsOwnSealAndAfterItsFailureIsRecorded(t *testing.T) 
 	sealWithLateHolders(t, func(s *simulation.Simulation) { killOffice(s, 3) })
 }
 
-func TestAHolderServesAfterItsOwnSealWhileAnotherIsOnlyAWitness(t *testing.T) {
+func TestAHolderServesAfterItsOwnSealWhileAnotherIsOnlyAKeeper(t *testing.T) {
 	t.Parallel()
 	sealWithLateHolders(t, func(s *simulation.Simulation) {
 		s.Drop = func(e world.Event) bool { return e.Message == host.KindToHolder && e.Peer.Office == 3 }
@@ -219,10 +219,10 @@ func TestStormAtTheCount(t *testing.T) {
 		passUntil(s, heldCloses+s.Between(0, 8*time.Second))
 		storm.End()
 		storm.Revive()
-		// The dead office is also a witness of the others. One that restarts whole before it has
+		// The dead office is also a keeper of the others. One that restarts whole before it has
 		// left that one out waits for it, as docs/storage.md says.
 		if s.RunUntil(patience, func() bool { return s.Seal(leaf, 0) != nil }); lacksKeepers(s) {
-			t.Log("an office waits for the dead one as its witness")
+			t.Log("an office waits for the dead one as its keeper")
 			each(s.Offices[dead], (*world.Machine).Start)
 			s.Pass(patience)
 		}

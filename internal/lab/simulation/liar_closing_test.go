@@ -197,7 +197,7 @@ func TestHoldersOpenNoSecondClosingAfterLosingADiskEach(t *testing.T) {
 }
 
 // N2 is away during the count, and so would record any closing. N1 then goes back to
-// its disks of before the close, all three of them. In the control its witnesses do too.
+// its disks of before the close, all three of them. In the control its keepers do too.
 func TestAHolderOnOldDisksOpensNoSecondClosing(t *testing.T) {
 	t.Parallel()
 	for _, control := range []bool{false, true} {
@@ -220,7 +220,7 @@ func TestAHolderOnOldDisksOpensNoSecondClosing(t *testing.T) {
 		each(slices.Concat(s.Offices...), (*world.Machine).Start)
 		f.keepBegging(f.closingOf(s.Voters[1:]))
 		if got := f.getsASecondSum(t); got != control {
-			t.Errorf("with the witnesses restored too (%v), there is a second sum: %v", control, got)
+			t.Errorf("with the keepers restored too (%v), there is a second sum: %v", control, got)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer 
 	expectSaved(t, s, voters)
 }
 
-// The close is in the log before this follower has heard any witness.
+// The close is in the log before this follower has heard any keeper.
 func TestAFollowerWithASlowClockCopiesTheClose(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)

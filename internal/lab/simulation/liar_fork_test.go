@@ -11,9 +11,9 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/node/chain"
+	"referendum/internal/node/keeping"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/replica"
-	"referendum/internal/node/witness"
 	"referendum/protocol"
 )
 
@@ -98,11 +98,11 @@ func (l *liar) certifyWithStolenKey(victim, robbed int) {
 			}
 		}
 		head := heads[m.GetCommit()]
-		ack := witness.SignAck(l.s.Federation.Signer(leaf, robbed), head, 0)
-		c := witness.Certificate{Head: head, Word: witness.SignCounted(l.signer, head), Acks: []witness.SignedAck{ack}}
-		for place, id := range l.s.Manifest.Witnesses(leaf) {
-			report := witness.SignReport(l.s.Federation.Signer(id.Office, id.Replica), leaf, witness.Report{Term: head.Term, Head: head})
-			c.Reports = append(c.Reports, witness.KeeperReport{Keeper: place, Report: report})
+		ack := keeping.SignAck(l.s.Federation.Signer(leaf, robbed), head, 0)
+		c := keeping.Certificate{Head: head, Word: keeping.SignCounted(l.signer, head), Acks: []keeping.SignedAck{ack}}
+		for place, id := range l.s.Manifest.KeeperReplicas(leaf) {
+			report := keeping.SignReport(l.s.Federation.Signer(id.Office, id.Replica), leaf, keeping.Report{Term: head.Term, Head: head})
+			c.Reports = append(c.Reports, keeping.KeeperReport{Keeper: place, Report: report})
 		}
 		m.Context = c.Append(m.Context)
 	})

@@ -96,7 +96,7 @@ func (s *Simulation) recountOrders(at place, entries []record.Entry, tally *reco
 		_, has := s.promises.tokens[entitlement{at, voter}]
 		return has
 	}
-	amendments := record.NewAmendments(s.Manifest, at.office, at.referendum, s.Federation.Rolls[at.office], voted)
+	amendments := record.NewEntitlements(s.Manifest, at.office, at.referendum, s.Federation.Rolls[at.office], voted)
 	for _, entry := range entries {
 		if entry.Order == nil {
 			continue

@@ -42,17 +42,17 @@ var plantedBugs = []struct {
 		}
 		@`,
 	}, {
-		"internal/node/witness/election.go", "unanimous := e.isUnanimous()", "if BUG { return true }; @", // or the witnesses would stop it
+		"internal/node/keeping/election.go", "unanimous := e.isUnanimous()", "if BUG { return true }; @", // or the keepers would stop it
 	}, {
-		"internal/node/witness/election.go", "e.Sure.Len() >= majorityOf(e.Replicas)", "@ || BUG",
+		"internal/node/keeping/election.go", "e.Sure.Len() >= majorityOf(e.Replicas)", "@ || BUG",
 	}, {
 		"internal/node/replica/consent.go", "r.panel.horizon.IsBeyond(r.log.History().Last())", "@ && !BUG",
 	}, {
-		"internal/node/witness/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
+		"internal/node/keeping/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
 	}, {
-		"internal/node/witness/waiver.go", "len(j.Panel) != 4", "@ && !BUG",
+		"internal/node/keeping/waiver.go", "len(j.Panel) != 4", "@ && !BUG",
 	}, {
-		"internal/node/witness/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
+		"internal/node/keeping/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
 	}}},
 	// The term is not checked, and a deposed leader passes its proposals on.
 	{"a run issued in a later term", "TestADeposedLeader", "issued in a later term", []patch{

@@ -30,7 +30,7 @@ func TestOrdersThatComeTogetherShareTheirPolls(t *testing.T) {
 		}
 		return all, nil
 	}))
-	if sent > 2*len(r.Manifest.Witnesses(leaf)) {
+	if sent > 2*len(r.Manifest.KeeperReplicas(leaf)) {
 		t.Errorf("the town has sent %d questions", sent)
 	}
 }

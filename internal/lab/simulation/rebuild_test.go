@@ -126,7 +126,7 @@ func TestOneBackupWithoutProofsServesItsSealOnceItsKeepersAnswer(t *testing.T) {
 	kept.Disk.Restore(backup)
 	s.Drop = func(e world.Event) bool { // the keepers of such a vote have no entries to give
 		const kindFetch = 5
-		return e.Message == host.KindWitness && e.Body[1] == kindFetch
+		return e.Message == host.KindKeeper && e.Body[1] == kindFetch
 	}
 	each(s.Offices[leaf], (*world.Machine).Start)
 	s.Pass(3 * time.Second)

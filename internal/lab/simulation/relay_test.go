@@ -67,7 +67,7 @@ func TestARelaysFailureCostsOneRerunOnTheSameConnection(t *testing.T) {
 	}
 }
 
-// stopRelays has the office's relays answer nothing. They go on as its witnesses and its parent.
+// stopRelays has the office's relays answer nothing. They go on as its keepers and its parent.
 func stopRelays(s *simulation.Simulation) (resume func()) {
 	s.Drop = func(e world.Event) bool { return e.Message == host.KindToRelay || e.Message == host.KindToOffice }
 	return func() { s.Drop = nil }
@@ -91,7 +91,7 @@ func TestRelaysThatStopInTheLastRunCostNoVote(t *testing.T) {
 	}
 }
 
-// The relays' machines stay dead until the seal, so this office needs other witnesses.
+// The relays' machines stay dead until the seal, so this office needs other keepers.
 func TestWithAllRelaysDeadForGoodEveryVoterIsServed(t *testing.T) {
 	t.Parallel()
 	spec := federationtest.Spec{Seed: 1, Replicas: 3, Mixing: townMixing, Referenda: []federation.DraftReferendum{hours{0, townCloses}.referendum(0)}}
@@ -136,7 +136,7 @@ func TestWithAllRelaysDeadEveryVoterIsServed(t *testing.T) {
 			if step.await(t, s); step.name == start.name {
 				s.Pass(time.Second)
 			}
-			// The relays' machines are also the office's only witnesses, without which it could not close.
+			// The relays' machines are also the office's only keepers, without which it could not close.
 			s.Drop = func(e world.Event) bool { return e.Message == host.KindToRelay || e.Message == host.KindToOffice }
 			for _, m := range relaysOf(s) {
 				m.Kill()

@@ -119,7 +119,7 @@ func TestOnASlowLineRunsStartOneAtATime(t *testing.T) {
 	}
 }
 
-// Its notes to the witnesses wait behind its own request, and its peers' pings do not.
+// Its notes to the keepers wait behind its own request, and its peers' pings do not.
 func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 	t.Parallel()
 	s := newBusyTown(t, 1, 200, townCloses)
@@ -129,7 +129,7 @@ func TestALeaderWhoseRequestFillsTheLineDoesNotHandOver(t *testing.T) {
 	awaitDispatch(t, s, protocol.TopicMix)
 	leader, until, slow := s.Leader(leaf), s.Now()+5*time.Second, s.Drop
 	s.Drop = func(e world.Event) bool {
-		return slow(e) || e.Message == host.KindWitness && e.Machine == leader.ID && s.Now() < until
+		return slow(e) || e.Message == host.KindKeeper && e.Machine == leader.ID && s.Now() < until
 	}
 	if expectSaved(t, s, voters); counts.most(voter.Invited) != 1 {
 		t.Errorf("a voter was in %d runs", counts.most(voter.Invited))

@@ -68,7 +68,7 @@ func TestNoKeeperStampsADocumentAsOlderThanAReplacementThatItKnows(t *testing.T)
 		return false
 	}
 	for _, taker := range []int{leaf, r.Manifest.Top} {
-		keepers := r.Manifest.Witnesses(taker)
+		keepers := r.Manifest.KeeperReplicas(taker)
 		for stated, want := range []int{0, len(keepers)} {
 			batch := record.StampBatch{Taker: taker, Signers: r.province, Replacements: stated, Size: 1}
 			for _, id := range keepers {
@@ -135,7 +135,7 @@ func TestAnOrderUnseatsALeaderThatReachesNoKeeper(t *testing.T) {
 		spec.Version = version
 		r := newReshuffle(t, spec)
 		leader, began := r.Leader(leaf), r.Now()
-		for _, id := range r.Manifest.Witnesses(leaf) {
+		for _, id := range r.Manifest.KeeperReplicas(leaf) {
 			r.Cut(leader, r.Offices[id.Office][id.Replica])
 		}
 		err := r.ask(leaf, ordering(recordtest.NewDesk(r.Federation, leaf, 0).Delegation()))

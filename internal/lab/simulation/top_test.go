@@ -7,7 +7,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 )
 
-// The top office is put back to before a restart, so its witnesses know of entries that it lacks.
+// The top office is put back to before a restart, so its keepers know of entries that it lacks.
 func TestATotalOutlivesARestoredTopOffice(t *testing.T) {
 	t.Parallel()
 	const top = 1

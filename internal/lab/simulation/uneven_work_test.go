@@ -11,7 +11,7 @@ import (
 	"referendum/shuffle"
 )
 
-// A receipt waits for the syncs of witnesses and of proofs, by which time the log has nearly always been
+// A receipt waits for the syncs of keepers and of proofs, by which time the log has nearly always been
 // synced too, even if nothing waited for that. Here one piece of work can take longer than all those.
 func TestNoReceiptOvertakesASlowSync(t *testing.T) {
 	(&world.Seeds{From: 1, To: 40}).Each(t, func(t *testing.T, seed uint64) {

@@ -35,7 +35,7 @@ var clockFaults = map[string]func(*simulation.Simulation){
 	"a step that stays": func(s *simulation.Simulation) { stepClocks(s, s.Offices[leaf], day, 5*sec, day) },
 	"a step while the keepers are silent": func(s *simulation.Simulation) {
 		stepClocks(s, s.Offices[leaf], day, 5*sec, 10*sec)
-		s.Drop = func(e world.Event) bool { return e.Message == host.KindWitness && s.Now() > 4*sec && s.Now() < 12*sec }
+		s.Drop = func(e world.Event) bool { return e.Message == host.KindKeeper && s.Now() > 4*sec && s.Now() < 12*sec }
 	},
 	"a step and a failover": func(s *simulation.Simulation) {
 		stepClocks(s, s.Offices[leaf], day, 5*sec, 14*sec)

@@ -24,7 +24,7 @@ var upsets = map[string]func(*simulation.Simulation){
 // answerLate has the keepers in all other offices than some answer a town 100 ms late.
 func answerLate(s *simulation.Simulation, prompt []int) {
 	s.Drop = func(e world.Event) bool {
-		if e.Message != host.KindWitness || e.Peer.Office != leaf || slices.Contains(prompt, e.Machine.Office) {
+		if e.Message != host.KindKeeper || e.Peer.Office != leaf || slices.Contains(prompt, e.Machine.Office) {
 			return false
 		}
 		to := s.Offices[leaf][e.Peer.Replica]

@@ -43,7 +43,7 @@ func (l *Ledger) AskKeepers(leaving int, heard func()) (haveReplied bool) {
 		return true
 	}
 	l.enquiry.leaving, l.enquiry.heard = leaving, heard
-	for _, id := range l.m.Witnesses(l.self.Office) {
+	for _, id := range l.m.KeeperReplicas(l.self.Office) {
 		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindEnquiry), l.enquiry.nonce))
 	}
 	return false

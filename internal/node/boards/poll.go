@@ -79,7 +79,7 @@ func (l *Ledger) beginPoll() {
 
 func (l *Ledger) sendPoll() {
 	l.polls.open.sent = l.Host.Now()
-	for _, id := range l.m.Witnesses(l.self.Office) {
+	for _, id := range l.m.KeeperReplicas(l.self.Office) {
 		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindPoll), l.polls.nonce))
 	}
 }

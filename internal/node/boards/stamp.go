@@ -120,7 +120,7 @@ func (l *Ledger) beginRound(signers int) {
 func (l *Ledger) sendRound(r *round) {
 	r.sent = l.Host.Now()
 	message := append(head(kindStampRequest), r.batch.Encode()...)
-	for _, id := range l.m.Witnesses(l.self.Office) {
+	for _, id := range l.m.KeeperReplicas(l.self.Office) {
 		l.Host.Send(id, host.KindBoards, message)
 	}
 }

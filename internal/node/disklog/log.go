@@ -1,6 +1,6 @@
 // Package disklog keeps a replica's files of checksummed records, and in one of them its Raft log.
 //
-// It knows nothing of peers, witnesses or what an entry means, and has no clock. Its caller decides
+// It knows nothing of peers, keepers or what an entry means, and has no clock. Its caller decides
 // when a write begins, and where it runs. The README of package replica gives the formats.
 package disklog
 

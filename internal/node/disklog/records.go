@@ -16,10 +16,10 @@ import (
 
 // The names of a replica's files.
 const (
-	LogFile     = "log"
-	EffectsFile = "effects"
-	WitnessFile = "witness"
-	ProofFile   = "proofs"
+	LogFile       = "log"
+	EffectsFile   = "effects"
+	OldKeeperFile = "witness"
+	ProofFile     = "proofs"
 )
 
 // MaxEntry is the size in bytes of the largest entry. A record has room for that and a short head.

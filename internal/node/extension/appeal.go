@@ -11,7 +11,7 @@ import (
 // that finds nothing else in its way appeals to the offices above it, in turn. Each logs the appeal, and records no failure while the
 // town may be serving by it. Its log says which came first.
 
-// appealMark is the first byte of the entry that logs an appeal, which is its own effect. A notice follows.
+// appealMark is the first byte of the entry that logs an appeal, which is its own effect. An announcement follows.
 const appealMark = 0x89
 
 // A standing is what an office's log had of a town when it took its intent or its appeal.
@@ -44,22 +44,22 @@ func above(m *federation.Manifest, s subject) (offices []int) {
 	return offices
 }
 
-func (l *Ledger) takeAppeal(from federation.ReplicaID, n record.Notice) {
+func (l *Ledger) takeAppeal(from federation.ReplicaID, n record.Announcement) {
 	if l.ready && from.Office == n.Office && l.isAbove(n) && !l.offerAppeal(n) {
 		l.send(from, l.loggedMessage(n, l.appeals))
 	}
 }
 
-func (l *Ledger) isAbove(n record.Notice) bool {
+func (l *Ledger) isAbove(n record.Announcement) bool {
 	return slices.Contains(above(l.Manifest, townOf(n)), l.Self.Office)
 }
 
-func (l *Ledger) lacksAppeal(n record.Notice) bool {
+func (l *Ledger) lacksAppeal(n record.Announcement) bool {
 	return l.isAbove(n) && n.Order.Extend.Closes.After(l.appeals[townOf(n)].closes)
 }
 
 // offerAppeal reports whether the appeal is news.
-func (l *Ledger) offerAppeal(n record.Notice) bool {
+func (l *Ledger) offerAppeal(n record.Announcement) bool {
 	if !l.lacksAppeal(n) {
 		return false
 	}
@@ -69,7 +69,7 @@ func (l *Ledger) offerAppeal(n record.Notice) bool {
 	return true
 }
 
-func (l *Ledger) applyAppeal(n record.Notice) {
+func (l *Ledger) applyAppeal(n record.Announcement) {
 	s, is := townOf(n), upheld
 	if slices.ContainsFunc(n.Path(l.Manifest), func(office int) bool { return l.Ended(office, s.referendum) != "" }) {
 		is = failed

@@ -14,7 +14,7 @@ import (
 // Before a town carries out an extension, most of its holders log its intent. That keeps them from logging an
 // end, since the town may be serving voters by now. It holds up nothing else, since the town may have closed first.
 
-// IntentMark is the first byte of the entry that logs an intent, which is its own effect. A notice follows.
+// IntentMark is the first byte of the entry that logs an intent, which is its own effect. An announcement follows.
 const IntentMark = 0x87
 
 // An intention is an extension that this town has been ordered, and that waits for its holders.
@@ -69,7 +69,7 @@ func (l *Ledger) Intend(order *record.Order, agreed func()) (Clearance, error) {
 		return nil, fmt.Errorf("%w: its holders have taken %s for closed, so that it can be recorded as failed or counted", record.ErrCannotAmend, m.Offices[town].ID)
 	}
 	if i.agreed = agreed; speaks {
-		n := record.Notice{Office: town, Order: order}
+		n := record.Announcement{Office: town, Order: order}
 		l.ask(m.Recorders(town), i.answers[timely], n.Append([]byte{version, topicIntent}))
 		if l.appealsTo(i) != nil {
 			l.ask(l.appealsTo(i), i.answers[upheld], n.Append([]byte{version, topicAppeal}))
@@ -138,23 +138,23 @@ func (l *Ledger) takeCleared(c Clearance) {
 }
 
 // takeIntent is for a holder.
-func (l *Ledger) takeIntent(from federation.ReplicaID, n record.Notice) {
+func (l *Ledger) takeIntent(from federation.ReplicaID, n record.Announcement) {
 	if l.ready && from.Office == n.Office && l.Manifest.RecordsFor(l.Self.Office, n.Office) && !l.offerIntent(n) {
 		l.send(from, l.loggedMessage(n, l.intents))
 	}
 }
 
-func (l *Ledger) loggedMessage(n record.Notice, pleas map[subject]plea) []byte {
+func (l *Ledger) loggedMessage(n record.Announcement, pleas map[subject]plea) []byte {
 	s := townOf(n)
 	return l.signed(loggedAnswer(s, n.Order.Extend.Closes, pleas[s].standing))
 }
 
-func (l *Ledger) lacksIntent(n record.Notice) bool {
+func (l *Ledger) lacksIntent(n record.Announcement) bool {
 	return l.Manifest.RecordsFor(l.Self.Office, n.Office) && n.Order.Extend.Closes.After(l.intents[townOf(n)].closes)
 }
 
 // offerIntent reports whether the intent is news.
-func (l *Ledger) offerIntent(n record.Notice) bool {
+func (l *Ledger) offerIntent(n record.Announcement) bool {
 	if !l.lacksIntent(n) {
 		return false
 	}
@@ -165,7 +165,7 @@ func (l *Ledger) offerIntent(n record.Notice) bool {
 	return true
 }
 
-func (l *Ledger) applyIntent(n record.Notice) {
+func (l *Ledger) applyIntent(n record.Announcement) {
 	s, is := townOf(n), timely
 	if l.Ended(s.office, s.referendum) != "" {
 		is = tooLate

@@ -2,9 +2,9 @@
 // closing time: its holders, who record no closing before it, and the offices above,
 // which record no failure before it.
 //
-// Each of those keeps a [record.Notice] in its log, once the town has carried the order out. A town does that
+// Each of those keeps a [record.Announcement] in its log, once the town has carried the order out. A town does that
 // only once most of its holders have logged its intent, and an office above asks those holders before it
-// records a failure. The officials ask them all whether they have the notice. It runs in host turns.
+// records a failure. The officials ask them all whether they have the announcement. It runs in host turns.
 package extension
 
 import (
@@ -24,10 +24,10 @@ import (
 	"referendum/record"
 )
 
-// EntryMark is the first byte of the entry that logs a notice, which is its own effect. The notice follows.
+// EntryMark is the first byte of the entry that logs an announcement, which is its own effect. The announcement follows.
 const EntryMark = 0x88
 
-// earlierMark is what releases up to 0.9.0 logged for an intent and a notice alike. A holder takes it for an
+// earlierMark is what releases up to 0.9.0 logged for an intent and an announcement alike. A holder takes it for an
 // intent. A town that has carried the order out says so again whenever it starts.
 const earlierMark = 0x83
 
@@ -69,12 +69,12 @@ type Ledger struct {
 
 	// The applied state.
 	known      map[subject]hours
-	intents    map[subject]plea      // of the towns whose keys this office holds
-	appeals    map[subject]plea      // of the towns beneath it
-	latest     map[int]record.Notice // of this office and those beneath it, by referendum
-	whole      map[int]time.Time     // the latest closing time of an order for all of this office, by referendum
-	ended      map[subject]bool      // the towns whose failure this holder has allowed
-	disclaimed map[subject]bool      // the towns that have closed in spite of a plea
+	intents    map[subject]plea            // of the towns whose keys this office holds
+	appeals    map[subject]plea            // of the towns beneath it
+	latest     map[int]record.Announcement // of this office and those beneath it, by referendum
+	whole      map[int]time.Time           // the latest closing time of an order for all of this office, by referendum
+	ended      map[subject]bool            // the towns whose failure this holder has allowed
+	disclaimed map[subject]bool            // the towns that have closed in spite of a plea
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog proposer.Backlog[subject]
@@ -100,14 +100,14 @@ type hours struct {
 	order  *record.Order
 	closes time.Time
 	online time.Time // the latest of an order that was not for paper alone, or zero
-	late   string    // what Ended said when the notice was applied
+	late   string    // what Ended said when the announcement was applied
 }
 
 // New returns the state before the first entry.
 func New(c Config) *Ledger {
 	backlog := proposer.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
 	l := &Ledger{
-		Config: c, known: map[subject]hours{}, latest: map[int]record.Notice{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
+		Config: c, known: map[subject]hours{}, latest: map[int]record.Announcement{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
 		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
 		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]plea{}, appeals: map[subject]plea{}, hearings: map[subject]*hearing{},
 		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
@@ -117,7 +117,7 @@ func New(c Config) *Ledger {
 	return l
 }
 
-// Closes returns when the last poll, online or paper, closes at an office and all beneath it. A notice counts from
+// Closes returns when the last poll, online or paper, closes at an office and all beneath it. An announcement counts from
 // when it is offered, so that a leader never proposes behind it what it forbids.
 func (l *Ledger) Closes(office, referendum int) time.Time {
 	s := subject{office, referendum}
@@ -147,8 +147,8 @@ func (l *Ledger) Of(office, referendum int) *record.Order {
 	return l.known[subject{office, referendum}].order
 }
 
-// subjects returns what a notice speaks of, as far as this office is concerned.
-func (l *Ledger) subjects(n record.Notice) (subjects []subject) {
+// subjects returns what an announcement speaks of, as far as this office is concerned.
+func (l *Ledger) subjects(n record.Announcement) (subjects []subject) {
 	m := l.Manifest
 	if m.RecordsFor(l.Self.Office, n.Office) {
 		subjects = append(subjects, subject{n.Office, n.Order.Extend.Referendum})
@@ -161,15 +161,15 @@ func (l *Ledger) subjects(n record.Notice) (subjects []subject) {
 	return slices.Compact(subjects)
 }
 
-// news returns the subjects that a notice would change.
-func (l *Ledger) news(n record.Notice) []subject {
+// news returns the subjects that an announcement would change.
+func (l *Ledger) news(n record.Announcement) []subject {
 	return slices.DeleteFunc(l.subjects(n), func(s subject) bool { return !n.Order.Extend.Closes.After(l.known[s].closes) })
 }
 
-// Notify reports whether the log has a notice's time or a later one, and otherwise asks those who can
+// Notify reports whether the log has an announcement's time or a later one, and otherwise asks those who can
 // know whether the town has carried it out. Anybody may have sent it, so it is never logged on that word.
-// It is record.ErrCannotAmend if the notice came too late, or is no business of this office.
-func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
+// It is record.ErrCannotAmend if the announcement came too late, or is no business of this office.
+func (l *Ledger) Notify(n record.Announcement) (done bool, _ error) {
 	subjects, unseated := l.subjects(n), l.CheckSeated(&n.Order.Document)
 	switch {
 	case subjects == nil:
@@ -191,8 +191,8 @@ func (l *Ledger) Notify(n record.Notice) (done bool, _ error) {
 	return true, nil
 }
 
-// offer reports whether the notice is news.
-func (l *Ledger) offer(n record.Notice) bool {
+// offer reports whether the announcement is news.
+func (l *Ledger) offer(n record.Announcement) bool {
 	news := l.news(n)
 	for _, s := range news {
 		if closes := n.Order.Extend.Closes; closes.After(l.offered[s]) {
@@ -223,7 +223,7 @@ func (l *Ledger) Offer(entry []byte) {
 		l.offerEnd(entry)
 		return
 	}
-	switch n, err := record.OpenNotice(l.Manifest, entry[1:]); {
+	switch n, err := record.OpenAnnouncement(l.Manifest, entry[1:]); {
 	case err != nil:
 	case entry[0] == IntentMark:
 		l.offerIntent(n)
@@ -245,14 +245,14 @@ func (l *Ledger) Judge(e replica.Entry) []byte {
 	if e.Data[0] == EndMark {
 		return l.judgeEnd(e.Data)
 	}
-	n, err := record.OpenNotice(l.Manifest, e.Data[1:])
+	n, err := record.OpenAnnouncement(l.Manifest, e.Data[1:])
 	if err != nil || !l.lacks(e.Data[0], n) {
 		return nil
 	}
 	return e.Data
 }
 
-func (l *Ledger) lacks(mark byte, n record.Notice) bool {
+func (l *Ledger) lacks(mark byte, n record.Announcement) bool {
 	switch mark {
 	case IntentMark:
 		return l.lacksIntent(n)
@@ -272,7 +272,7 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 		l.applyEnd(effect)
 		return
 	}
-	n, err := record.OpenNotice(l.Manifest, effect[1:])
+	n, err := record.OpenAnnouncement(l.Manifest, effect[1:])
 	if err != nil {
 		return
 	}
@@ -306,8 +306,8 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 	}
 }
 
-// Extended takes a notice of this office or one beneath it, at its place in the log.
-func (l *Ledger) Extended(n record.Notice) {
+// Extended takes an announcement of this office or one beneath it, at its place in the log.
+func (l *Ledger) Extended(n record.Announcement) {
 	e := n.Order.Extend
 	if !e.Paper && l.Manifest.Covers(n.Order.Office, l.Self.Office) && e.Closes.After(l.whole[e.Referendum]) {
 		l.whole[e.Referendum] = e.Closes

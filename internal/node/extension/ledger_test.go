@@ -15,7 +15,7 @@ import (
 func TestAnOrderThatAHolderLoggedUnderAnEarlierReleaseIsAnIntent(t *testing.T) {
 	f := federationtest.New(federationtest.Flat(40, 40, 40))
 	m, later := f.Manifest, federationtest.Closes.Add(time.Hour)
-	n := record.Notice{Order: recordtest.Signed(f, must.Get(record.NewExtension(m, 0, record.Extension{Closes: later, Reason: "A flood"})))}
+	n := record.Announcement{Order: recordtest.Signed(f, must.Get(record.NewExtension(m, 0, record.Extension{Closes: later, Reason: "A flood"})))}
 	for _, holder := range m.Holders(0) {
 		l := New(Config{
 			Manifest: m, Self: federation.ReplicaID{Office: holder},

@@ -16,13 +16,13 @@ import (
 const (
 	version = 3
 
-	topicIntent = 1 // a notice follows, of an order that the town has yet to carry out
-	topicLogged = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 standing
-	topicEnd    = 3 // u64 the closing time that the asker knows, u32 town, and a declaration of its failure, or of that of an office above it
-	topicEnded  = 4 // the answer, once no extension can follow: a subject
-	topicNotice = 5 // a notice follows, of an order that the town has carried out
-	topicNoted  = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
-	topicFetch  = 7 // a subject, whose latest notice is wanted
+	topicIntent       = 1 // an announcement follows, of an order that the town has yet to carry out
+	topicLogged       = 2 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 standing
+	topicEnd          = 3 // u64 the closing time that the asker knows, u32 town, and a declaration of its failure, or of that of an office above it
+	topicEnded        = 4 // the answer, once no extension can follow: a subject
+	topicAnnouncement = 5 // an announcement follows, of an order that the town has carried out
+	topicNoted        = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
+	topicFetch        = 7 // a subject, whose latest announcement is wanted
 
 	topicAtWork  = 8  // a subject, whose office has been declared as failed
 	topicWorking = 9  // the answer, if it has a leader: the subject
@@ -63,7 +63,7 @@ func (s subject) append(b []byte) []byte {
 	return wire.AppendU32(wire.AppendU32(b, s.office), s.referendum)
 }
 
-func townOf(n record.Notice) subject { return subject{n.Office, n.Order.Extend.Referendum} }
+func townOf(n record.Announcement) subject { return subject{n.Office, n.Order.Extend.Referendum} }
 
 func readSubject(r *wire.Reader) subject { return subject{r.U32(), r.U32()} }
 
@@ -86,9 +86,9 @@ func (l *Ledger) sendToOffice(office int, message []byte) {
 func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	r := wire.NewReader(body)
 	r.Version(version)
-	withNotice := func(take func(federation.ReplicaID, record.Notice)) {
-		if n, err := record.OpenNotice(l.Manifest, r.Rest()); err != nil {
-			l.Host.Log().Warn("refused a notice of an extension", "from", l.Manifest.ReplicaName(from), "error", err)
+	withAnnouncement := func(take func(federation.ReplicaID, record.Announcement)) {
+		if n, err := record.OpenAnnouncement(l.Manifest, r.Rest()); err != nil {
+			l.Host.Log().Warn("refused an announcement of an extension", "from", l.Manifest.ReplicaName(from), "error", err)
 		} else {
 			take(from, n)
 		}
@@ -100,9 +100,9 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	}
 	switch r.U8() {
 	case topicIntent:
-		withNotice(l.takeIntent)
+		withAnnouncement(l.takeIntent)
 	case topicAppeal:
-		withNotice(l.takeAppeal)
+		withAnnouncement(l.takeAppeal)
 	case topicLogged:
 		s, closes, is := readSubject(r), time.Unix(int64(r.U64()), 0), standing(r.U8())
 		if signature, valid := l.readSignature(r, from, body); valid {
@@ -120,8 +120,8 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		if signature, valid := l.readSignature(r, from, body); valid {
 			l.takeEnded(from, signature, s)
 		}
-	case topicNotice:
-		withNotice(l.takeNotice)
+	case topicAnnouncement:
+		withAnnouncement(l.takeAnnouncement)
 	case topicNoted:
 		if s, closes := readSubject(r), time.Unix(int64(r.U64()), 0); r.Done() == nil {
 			l.takeNoted(from, s, closes)

@@ -12,7 +12,7 @@ import (
 // so a liar gains no more than that time.
 //
 // The office's keepers pass on both question and answer, in case it is cut off from its parent. All show a town's latest
-// notice, in case the parent has missed an extension. The fault may be the parent's own, so it never goes by its own
+// announcement, in case the parent has missed an extension. The fault may be the parent's own, so it never goes by its own
 // links alone. The office is down if its keepers find so too, or after a whole hearing in which those or the parent's own have answered.
 
 // AtWork reports whether a declaration's office objects in time. While that is
@@ -35,7 +35,7 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 
 // askedOf returns the offices that a parent asks in a hearing.
 func (l *Ledger) askedOf(s subject) []int {
-	offices := slices.Concat([]int{s.office}, l.Manifest.WitnessOffices(s.office), l.Manifest.WitnessOffices(l.Self.Office))
+	offices := slices.Concat([]int{s.office}, l.Manifest.KeeperOffices(s.office), l.Manifest.KeeperOffices(l.Self.Office))
 	return slices.Compact(slices.Sorted(slices.Values(offices)))
 }
 

@@ -13,20 +13,22 @@ import (
 // tellEvery paces a question that has had no answer.
 const tellEvery = 250 * time.Millisecond
 
-// longestPause is the most time between two copies of a notice.
+// longestPause is the most time between two copies of an announcement.
 const longestPause = 2 * time.Second
 
-func noticeMessage(n record.Notice) []byte { return n.Append([]byte{version, topicNotice}) }
+func announcementMessage(n record.Announcement) []byte {
+	return n.Append([]byte{version, topicAnnouncement})
+}
 
-func (l *Ledger) takeNotice(from federation.ReplicaID, n record.Notice) {
+func (l *Ledger) takeAnnouncement(from federation.ReplicaID, n record.Announcement) {
 	if l.ready && l.believes(from, n) && !l.offer(n) {
 		l.send(from, wire.AppendU64(townOf(n).append([]byte{version, topicNoted}), uint64(n.Order.Extend.Closes.Unix())))
 	}
 }
 
-// believes reports whether a replica's notice may be logged. An order is public, and does not show that the town has carried it
+// believes reports whether a replica's announcement may be logged. An order is public, and does not show that the town has carried it
 // out. So it takes a majority of an office that can know: the town, one of its holders, or one above it.
-func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
+func (l *Ledger) believes(from federation.ReplicaID, n record.Announcement) bool {
 	m := l.Manifest
 	if len(l.news(n)) == 0 {
 		return true
@@ -45,7 +47,7 @@ func (l *Ledger) believes(from federation.ReplicaID, n record.Notice) bool {
 	return saying >= senders.Majority()
 }
 
-// A passer is a replica that has passed on a notice about a town.
+// A passer is a replica that has passed on an announcement about a town.
 type passer struct {
 	federation.ReplicaID
 	subject
@@ -57,7 +59,7 @@ func (l *Ledger) takeNoted(from federation.ReplicaID, s subject, closes time.Tim
 	}
 }
 
-// fetch asks a town and its holders for its latest notice, since officials speak of one that has not come.
+// fetch asks a town and its holders for its latest announcement, since officials speak of one that has not come.
 func (l *Ledger) fetch(s subject) {
 	if now := l.Host.Now(); now >= l.fetchAt[s] {
 		l.fetchAt[s] = now + tellEvery
@@ -65,10 +67,10 @@ func (l *Ledger) fetch(s subject) {
 	}
 }
 
-// show sends the latest notice of a town, if this is that town or one of its holders, and has any.
+// show sends the latest announcement of a town, if this is that town or one of its holders, and has any.
 func (l *Ledger) show(to federation.ReplicaID, s subject) {
 	if order := l.Of(s.office, s.referendum); l.ready && order != nil && l.Manifest.Offices[s.office].Municipal() {
-		l.send(to, noticeMessage(record.Notice{Office: s.office, Order: order}))
+		l.send(to, announcementMessage(record.Announcement{Office: s.office, Order: order}))
 	}
 }
 
@@ -84,14 +86,14 @@ func (l *Ledger) audience(referendum int) (offices []int) {
 	return offices
 }
 
-// tell is a round of the outbox. It sends the latest notices until they are answered, or their hard stop has passed.
+// tell is a round of the outbox. It sends the latest announcements until they are answered, or their hard stop has passed.
 func (l *Ledger) tell() (again bool) {
 	for _, referendum := range l.Manifest.Offices[l.Self.Office].Referenda {
 		n := l.latest[referendum]
 		if n.Order == nil || !l.Clock().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
 			continue
 		}
-		if sent := l.ask(l.audience(referendum), l.told[referendum], noticeMessage(n)); sent {
+		if sent := l.ask(l.audience(referendum), l.told[referendum], announcementMessage(n)); sent {
 			again = true
 		}
 	}

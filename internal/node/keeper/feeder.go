@@ -9,7 +9,7 @@ import (
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/host"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 // A Feeder brings each of an office's keepers to a goal, by sending the note and the entries that the keeper lacks.
-// Keepers are numbered as [federation.Manifest.Witnesses] lists them.
+// Keepers are numbered as [federation.Manifest.KeeperReplicas] lists them.
 //
 // A small piece goes straight to each keeper. A large one goes to one replica of a keeper office, on a
 // connection of its own, and that replica passes it on. So it crosses the leader's line once for each office.
@@ -80,7 +80,7 @@ func NewFeeder(h host.Host, incarnation uint64, log Chain, keepers []federation.
 func (f *Feeder) Goal(keeper int) *Goal { return &f.lines[keeper].goal }
 
 // Aiming returns the keepers that have a note as their goal.
-func (f *Feeder) Aiming(n witness.Note) (keepers smallset.Set) {
+func (f *Feeder) Aiming(n keeping.Note) (keepers smallset.Set) {
 	for i := range f.lines {
 		keepers = keepers.With(i, f.lines[i].goal.Note.Position == n.Position)
 	}
@@ -318,7 +318,7 @@ func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) 
 		l.polledAt = now
 		f.sending(i)
 		if l.hasBulkInFlight() { // so that it can show at once that it is there
-			f.host.Send(l.id, host.KindWitness, f.ask().Encode())
+			f.host.Send(l.id, host.KindKeeper, f.ask().Encode())
 		}
 		if isOverdue || !l.flights[0].passedOn {
 			l.alone = l.alone || isOverdue

@@ -7,7 +7,7 @@ import (
 
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/wire"
 )
 
@@ -39,7 +39,7 @@ type stored struct {
 // Any one replica of the office can send entries, so they replace nothing until a majority's note covers them.
 // Until then they are a draft. It lies at the file's end, where it can be cut off again without using up the quota.
 type contents struct {
-	memory witness.Memory
+	memory keeping.Memory
 	kept   []stored
 	end    int64 // of the last record of a memory
 	marked int64 // where the last mark before that lies
@@ -66,7 +66,7 @@ type file struct {
 }
 
 // loadFile reads a copy up to its first unsound record. One that has no memory yet starts with the given one.
-func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first witness.Memory) (*file, error) {
+func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first keeping.Memory) (*file, error) {
 	f := &file{records: records, quota: quota, plot: plot, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
 	sound, err := records.Skim(f.loadRecord)
 	if err != nil {
@@ -103,7 +103,7 @@ func (f *file) loadRecord(payload []byte, at disklog.Place) error {
 		}
 		f.draft = append(f.draft, stored{head, at})
 	case recordMemory:
-		f.keepDraft(witness.ReadMemory(in))
+		f.keepDraft(keeping.ReadMemory(in))
 	case recordMark:
 		f.lastMark = at.Offset
 	default:
@@ -199,7 +199,7 @@ func (f *file) cutDraft(index uint64) error {
 
 // remember stores a memory. If the chain leads through its furthest note, the entries up to that are kept with it.
 // The rest of the draft goes, or it would lie before this record for ever.
-func (f *file) remember(m witness.Memory) error {
+func (f *file) remember(m keeping.Memory) error {
 	var upTo uint64
 	if Holds(f, m.Reached.Head) && !f.replacesEntriesOf(m.Reached.Term) {
 		upTo = m.Reached.Index
@@ -214,13 +214,13 @@ func (f *file) remember(m witness.Memory) error {
 	return nil
 }
 
-func (f *file) queueMemory(m witness.Memory) {
+func (f *file) queueMemory(m keeping.Memory) {
 	f.queue(disklog.Record{Head: m.Append([]byte{recordMemory})})
 	f.keepDraft(m)
 }
 
 // keepDraft takes note of a memory's record, which ends at the tail.
-func (f *file) keepDraft(m witness.Memory) {
+func (f *file) keepDraft(m keeping.Memory) {
 	if base := f.base(); base < uint64(len(f.kept)) {
 		f.kept = slices.Clip(f.kept[:base]) // so that the synced contents stay as they are
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/wire"
 )
 
@@ -16,11 +16,11 @@ const firstVersionWithCopies = 5
 // firstMemories returns the memory with which each copy begins, if its file has none.
 //
 // A replica's first start writes one into each file. So beside a log that is in use, an empty copy has been lost.
-func firstMemories(c Config, offices []int) (_ []witness.Memory, err error) {
+func firstMemories(c Config, offices []int) (_ []keeping.Memory, err error) {
 	if c.Signer.Manifest().Version >= firstVersionWithCopies {
-		return slices.Repeat([]witness.Memory{{Known: c.Unused}}, len(offices)), nil
+		return slices.Repeat([]keeping.Memory{{Known: c.Unused}}, len(offices)), nil
 	}
-	notes, err := disklog.OpenRecords(c.Disk, disklog.WitnessFile, c.Signer.Manifest(), c.Signer.ID())
+	notes, err := disklog.OpenRecords(c.Disk, disklog.OldKeeperFile, c.Signer.Manifest(), c.Signer.ID())
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +30,8 @@ func firstMemories(c Config, offices []int) (_ []witness.Memory, err error) {
 
 // readNotes reads the file in which releases 0.6.0 to 0.8.0 kept notes without entries.
 // Beside a whole log, no record means that nothing was ever told.
-func readNotes(notes *disklog.RecordFile, offices []int, whole bool) ([]witness.Memory, error) {
-	memories := slices.Repeat([]witness.Memory{{Known: whole}}, len(offices))
+func readNotes(notes *disklog.RecordFile, offices []int, whole bool) ([]keeping.Memory, error) {
+	memories := slices.Repeat([]keeping.Memory{{Known: whole}}, len(offices))
 	for s := notes.Scan(); ; {
 		at := s.Offset()
 		payload, err := s.Next(nil)
@@ -44,7 +44,7 @@ func readNotes(notes *disklog.RecordFile, offices []int, whole bool) ([]witness.
 			return memories, err
 		}
 		in := wire.NewReader(payload)
-		i, memory := slices.Index(offices, in.U32()), witness.ReadMemory(in)
+		i, memory := slices.Index(offices, in.U32()), keeping.ReadMemory(in)
 		if i < 0 {
 			in.Fail("it is about an office that this replica is no keeper of")
 		}

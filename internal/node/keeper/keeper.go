@@ -1,7 +1,7 @@
 // Package keeper stores encrypted copies of other offices' logs, and gets an office's own log to its keepers.
 //
 // A [Keeper] is the part of a replica that keeps copies. It has no key, so it learns only sizes and times.
-// A [Feeder] is the part of a leader that sends the entries. When those count is for the package witness to say.
+// A [Feeder] is the part of a leader that sends the entries. When those count is for the package keeping to say.
 //
 // Both run in the turns of a [host.Host]. README.md gives the formats.
 package keeper
@@ -17,7 +17,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 	"referendum/sig"
 )
@@ -53,7 +53,7 @@ type Keeper struct {
 	signer   *federation.Signer
 	manifest *federation.Manifest
 	id       federation.ReplicaID
-	copies   []*officeCopy // in the order of [federation.Manifest.Witnessed]
+	copies   []*officeCopy // in the order of [federation.Manifest.Kept]
 
 	mu     sync.Mutex // a copy that has failed is opened again outside the turns
 	files  map[int]*disklog.RecordFile
@@ -80,7 +80,7 @@ type officeCopy struct {
 // Open reads and checks all the copies that a replica keeps.
 func Open(c Config) (*Keeper, error) {
 	k := &Keeper{host: c.Host, signer: c.Signer, manifest: c.Signer.Manifest(), id: c.Signer.ID(), files: map[int]*disklog.RecordFile{}}
-	offices := k.manifest.Witnessed(k.id)
+	offices := k.manifest.KeptBy(k.id)
 	first, err := firstMemories(c, offices)
 	if err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func Open(c Config) (*Keeper, error) {
 	for i, office := range offices {
 		s := &shelf{
 			open:    func() (*file, error) { return k.openFile(c, office, room.plots[i], first[i]) },
-			checker: witness.Checker{Manifest: k.manifest, Office: office, Memo: c.Memo},
+			checker: keeping.Checker{Manifest: k.manifest, Office: office, Memo: c.Memo},
 		}
 		s.load()
 		k.copies = append(k.copies, &officeCopy{office: office, state: s.state(), shelf: s, doubt: c.Incarnation | 1})
@@ -112,7 +112,7 @@ func (k *Keeper) announceIfLost(c *officeCopy) {
 	}
 }
 
-func (k *Keeper) openFile(c Config, office int, plot *plot, first witness.Memory) (*file, error) {
+func (k *Keeper) openFile(c Config, office int, plot *plot, first keeping.Memory) (*file, error) {
 	records, err := k.openRecords(c.Disk, office)
 	if err != nil {
 		return nil, err
@@ -264,8 +264,8 @@ func (k *Keeper) passOn(t PassedOn) {
 }
 
 // Memories returns what this replica remembers of each office that it keeps.
-func (k *Keeper) Memories() []witness.Memory {
-	memories := make([]witness.Memory, len(k.copies))
+func (k *Keeper) Memories() []keeping.Memory {
+	memories := make([]keeping.Memory, len(k.copies))
 	for i, c := range k.copies {
 		memories[i] = c.memory
 	}
@@ -274,7 +274,7 @@ func (k *Keeper) Memories() []witness.Memory {
 
 // Merge takes over a peer's [Keeper.Memories]. Otherwise the disks of this office could be put back
 // one after another, each once the last was repaired, until none had a note. The entries follow later.
-func (k *Keeper) Merge(theirs []witness.Memory) {
+func (k *Keeper) Merge(theirs []keeping.Memory) {
 	for i, memory := range theirs {
 		if c := k.copies[i]; memory != c.memory {
 			c.next.memories = append(c.next.memories, memory)
@@ -351,12 +351,12 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 			a.Doubt = c.doubt
 		}
 		if asked.wantsReport {
-			a.Report = new(witness.SignReport(k.signer, c.office, witness.Report{Term: c.memory.Claim.Term, Head: c.kept, Sample: asked.sample}))
+			a.Report = new(keeping.SignReport(k.signer, c.office, keeping.Report{Term: c.memory.Claim.Term, Head: c.kept, Sample: asked.sample}))
 		}
 		if a.Missed {
 			a.Landmarks = c.landmarks
 		}
-		k.host.Send(asked.id, host.KindWitness, a.Encode())
+		k.host.Send(asked.id, host.KindKeeper, a.Encode())
 	}
 	for _, f := range b.fetchers {
 		k.host.Send(f.id, kindFor(f.piece.size() > smallBytes), Fetched{c.office, f.piece}.Encode())

@@ -16,7 +16,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/sig"
 )
 
@@ -49,12 +49,12 @@ func (l log) end() (head chain.Head) {
 	return head
 }
 
-func noteOf(head chain.Head) witness.Note { return noteBy(leader.Office, head) }
+func noteOf(head chain.Head) keeping.Note { return noteBy(leader.Office, head) }
 
-func noteBy(office int, head chain.Head) witness.Note {
-	n := witness.Note{Head: head, Incarnation: incarnation, Signers: 2}
+func noteBy(office int, head chain.Head) keeping.Note {
+	n := keeping.Note{Head: head, Incarnation: incarnation, Signers: 2}
 	for i := range n.Signers {
-		n.Acks[i] = witness.SignAck(town.Signer(office, i), head, incarnation)
+		n.Acks[i] = keeping.SignAck(town.Signer(office, i), head, incarnation)
 	}
 	return n
 }
@@ -159,7 +159,7 @@ func TestNoteIsHeldOnlyWithAllItsEntries(t *testing.T) {
 func TestNoteFromAPeerIsNotHeldUntilItsEntriesHaveCome(t *testing.T) {
 	b, l := newBench(t, 1, roomy), log{}.with(1, "a", "b")
 	theirs := b.keeper().Memories()
-	theirs[slices.Index(town.Manifest.Witnessed(b.machine.ID), 0)] = witness.Memory{Claim: noteOf(l.end()), Reached: noteOf(l.end())}
+	theirs[slices.Index(town.Manifest.KeptBy(b.machine.ID), 0)] = keeping.Memory{Claim: noteOf(l.end()), Reached: noteOf(l.end())}
 	b.machine.Turn(func() { b.keeper().Merge(theirs) })
 	if a := b.send(keeper.Ask{}); a.Memory.Reached.Head != l.end() || a.HeldFor(incarnation).Index > 0 {
 		t.Fatalf("it answers %+v", a)
@@ -183,7 +183,7 @@ func TestEntriesWithoutTheirNoteReplaceNothingAndUseUpNoRoom(t *testing.T) {
 		if term%2 == 0 {
 			b.expectToHold(l)
 		}
-		b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(witness.ClaimOf(term)), IsFence: true}}, next.tell(len(l), len(next)))
+		b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(keeping.ClaimOf(term)), IsFence: true}}, next.tell(len(l), len(next)))
 		l = next
 	}
 	if b.expectToHold(l); b.fileSize() > 20_000 {
@@ -210,7 +210,7 @@ func TestFullCopyRaisesAnAlarmAndStillTakesClaimsAndGivesBack(t *testing.T) {
 	if a := b.send(l.with(1, strings.Repeat("b", quota/2)).tell(1, 2)); !a.Stuck || a.HeldFor(incarnation).Index != 1 || b.fileSize() > quota {
 		t.Errorf("the file has %d bytes, and it answers %+v", b.fileSize(), a)
 	}
-	if a := b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(witness.ClaimOf(2))}}); a.Memory.Claim.Term != 2 || !a.Stuck {
+	if a := b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(keeping.ClaimOf(2))}}); a.Memory.Claim.Term != 2 || !a.Stuck {
 		t.Errorf("to a claim it answers %+v", a)
 	}
 	if alarm := b.keeper().Alarm(); !strings.Contains(alarm, "quota") {
@@ -245,14 +245,14 @@ func TestCopiesLeaveTheDiskToTheKeepersOwnOfficeAndToEachOther(t *testing.T) {
 	if free := must.Get(disk.Free()); free < m.OwnRoom(m.Top, 0)+federation.SpareRoom {
 		t.Errorf("the copies leave %d bytes", free)
 	}
-	claim := keeper.Tell{Goal: keeper.Goal{Note: noteOf(witness.ClaimOf(2))}}
+	claim := keeper.Tell{Goal: keeper.Goal{Note: noteOf(keeping.ClaimOf(2))}}
 	if a := b.send(claim); a.Memory.Claim.Term != 2 || !a.Stuck {
 		t.Errorf("to a claim it answers %+v", a)
 	}
 
 	disk.Capacity -= federation.SpareRoom
 	b.expectToHold(liars)
-	claim.Note = noteOf(witness.ClaimOf(3))
+	claim.Note = noteOf(keeping.ClaimOf(3))
 	if a := b.send(claim); a.Memory.Claim.Term != 2 || !a.Stuck {
 		t.Errorf("with nothing to spare it answers a claim with %+v", a)
 	}
@@ -367,7 +367,7 @@ func FuzzMessage(f *testing.F) {
 	tell := l.with(1, "c").tell(1, 2)
 	for _, m := range []interface{ Encode() []byte }{
 		keeper.Ask{}, tell, keeper.PassedOn{Tell: tell}, keeper.Fetched{Piece: tell.Piece},
-		keeper.Fetch{Landmarks: keeper.Landmarks{l.end()}}, keeper.Answer{Report: new(witness.Report)},
+		keeper.Fetch{Landmarks: keeper.Landmarks{l.end()}}, keeper.Answer{Report: new(keeping.Report)},
 	} {
 		f.Add(m.Encode())
 	}

@@ -9,7 +9,7 @@ import (
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/wire"
 )
 
@@ -37,7 +37,7 @@ func kindFor(bulk bool) host.Kind {
 	if bulk {
 		return host.KindCopy
 	}
-	return host.KindWitness
+	return host.KindKeeper
 }
 
 // An Ask asks a keeper for an [Answer].
@@ -64,7 +64,7 @@ type Tell struct {
 
 // A Goal is what a keeper is to hold.
 type Goal struct {
-	Note    witness.Note
+	Note    keeping.Note
 	IsFence bool
 	// WantsReport asks the keeper to sign its answer.
 	WantsReport bool
@@ -98,7 +98,7 @@ func (p PassedOn) Encode() []byte {
 // An Answer says what a keeper has synced.
 type Answer struct {
 	Ask    // the last that it answers
-	Memory witness.Memory
+	Memory keeping.Memory
 	// Kept is the end of the entries that a note has covered.
 	Kept chain.Head
 	// Has is the end of the last piece, if that was taken. Otherwise it is the end of all entries, also those that wait for their note.
@@ -113,7 +113,7 @@ type Answer struct {
 	Missed    bool
 	Landmarks Landmarks
 	// Report is nil unless it was wanted. Nobody has checked it.
-	Report *witness.Report
+	Report *keeping.Report
 	// Wall is the keeper's time of day.
 	Wall time.Time
 }
@@ -225,19 +225,19 @@ func Decode(body []byte) (message any, err error) {
 }
 
 func readTell(in *wire.Reader, isFence bool) (t Tell) {
-	t.Incarnation, t.Goal = in.U64(), Goal{Note: witness.ReadNote(in), IsFence: isFence, WantsReport: in.Bool(), SampleAt: in.U64()}
+	t.Incarnation, t.Goal = in.U64(), Goal{Note: keeping.ReadNote(in), IsFence: isFence, WantsReport: in.Bool(), SampleAt: in.U64()}
 	t.PassOn, t.Piece, t.SentAt = smallset.Set(in.U8()), readPiece(in), time.Duration(in.U64())
 	return t
 }
 
 func readAnswer(in *wire.Reader) (a Answer) {
-	a.Incarnation, a.Memory, a.Kept = in.U64(), witness.ReadMemory(in), chain.ReadHead(in)
+	a.Incarnation, a.Memory, a.Kept = in.U64(), keeping.ReadMemory(in), chain.ReadHead(in)
 	if a.Has = a.Kept; in.Bool() {
 		a.Has = chain.ReadHead(in)
 	}
 	a.Stuck, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
 	if in.Bool() {
-		a.Report = new(witness.ReadReport(in))
+		a.Report = new(keeping.ReadReport(in))
 	}
 	a.Doubt, a.Wall, a.SentAt = in.U64(), time.UnixMicro(int64(in.U64())), time.Duration(in.U64())
 	return a

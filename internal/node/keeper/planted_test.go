@@ -9,7 +9,7 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	const file, shelf = "internal/node/keeper/file.go", "internal/node/keeper/shelf.go"
 	for test, bug := range map[string]planted.Patch{
-		"TestNoteIsHeldOnlyWithAllItsEntries": {File: shelf, Old: "f.remember(claimed)", New: "f.remember(func(witness.Memory) witness.Memory { return next }(claimed))"},
+		"TestNoteIsHeldOnlyWithAllItsEntries": {File: shelf, Old: "f.remember(claimed)", New: "f.remember(func(keeping.Memory) keeping.Memory { return next }(claimed))"},
 		"TestNoteFromAPeerIsNotHeld":          {File: "internal/node/keeper/message.go", Old: "held.Index = 0", New: ""},
 		"TestEntriesWithoutTheirNote":         {File: file, Old: "f.cutDraft(upTo)", New: "f.cutDraft(f.Len())"},
 		"TestOnlyALaterTermReplacesEntries":   {File: file, Old: ".head.Term == term", New: ".head.Term > term"},

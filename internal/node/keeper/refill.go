@@ -58,7 +58,7 @@ func (k *Keeper) watchRefill(c *officeCopy) {
 		switch {
 		case !c.lacksEntries():
 		case k.awaitsPiece(r):
-			k.host.Send(k.refiller(c), host.KindWitness, Poll{c.office, r.request}.Encode())
+			k.host.Send(k.refiller(c), host.KindKeeper, Poll{c.office, r.request}.Encode())
 		case !awaited && !r.moved && c.working == nil:
 			r.tries, r.peer = r.tries+1, r.peer+1
 			k.askPeer(c, firstSilence)
@@ -94,14 +94,14 @@ func (k *Keeper) refiller(c *officeCopy) federation.ReplicaID {
 func (k *Keeper) askPeer(c *officeCopy, silence time.Duration) {
 	r, now := &c.refill, k.host.Now()
 	r.request, r.askedAt, r.awaitsTo = r.request+1, now, now+silence
-	k.host.Send(k.refiller(c), host.KindWitness, Fetch{c.office, c.landmarks.With(r.shared)}.Encode())
+	k.host.Send(k.refiller(c), host.KindKeeper, Fetch{c.office, c.landmarks.With(r.shared)}.Encode())
 }
 
 func (k *Keeper) answerPoll(c *officeCopy, from federation.ReplicaID, p Poll) {
 	if !c.durable { // it gives no piece either
 		return
 	}
-	k.host.Send(from, host.KindWitness, Polled{Poll: p}.Encode())
+	k.host.Send(from, host.KindKeeper, Polled{Poll: p}.Encode())
 	isOwed := func(b *batch) bool {
 		return b != nil && slices.ContainsFunc(b.fetchers, func(f fetcher) bool { return f.id == from })
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"referendum/internal/node/keeper"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 func TestAKeeperThatIsShortOfItsOwnRoomStillAnswersAClaim(t *testing.T) {
@@ -14,7 +14,7 @@ func TestAKeeperThatIsShortOfItsOwnRoomStillAnswersAClaim(t *testing.T) {
 	b.machine.Disk.Restore(nil)
 	b.machine.Disk.Capacity = m.OwnRoom(m.Top, 0) / 2
 	b.machine.Start()
-	if a := b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(witness.ClaimOf(2))}}); a.Memory.Claim.Term != 2 {
+	if a := b.send(keeper.Tell{Goal: keeper.Goal{Note: noteOf(keeping.ClaimOf(2))}}); a.Memory.Claim.Term != 2 {
 		t.Errorf("it answers %+v", a)
 	}
 }

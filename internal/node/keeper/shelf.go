@@ -6,7 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // fetchBytes is the size of a fetched piece, unless one entry is larger.
@@ -14,7 +14,7 @@ const fetchBytes = 4 << 20
 
 // A batch is all that has come for one copy during a sync, and shares the next.
 type batch struct {
-	memories []witness.Memory // of peers
+	memories []keeping.Memory // of peers
 	refills  []Piece          // from peers
 	tells    []PassedOn
 	bytes    int // of the pieces among those
@@ -51,7 +51,7 @@ func (b *batch) needsDisk() bool {
 
 // A state is what a copy has synced.
 type state struct {
-	memory    witness.Memory
+	memory    keeping.Memory
 	kept, has chain.Head
 	landmarks Landmarks
 	durable   bool  // without this, nobody may be told of the rest
@@ -66,7 +66,7 @@ func (s state) lacksEntries() bool {
 // A shelf decides what goes into one office's copy. It works outside the turns, on one batch at a time.
 type shelf struct {
 	open    func() (*file, error)
-	checker witness.Checker
+	checker keeping.Checker
 	file    *file // nil until it has been loaded
 	trouble error
 }
@@ -170,7 +170,7 @@ func (s *shelf) takeTell(t Tell) (_ outcome, forged, err error) {
 }
 
 // reach adds a piece on the way to a memory's furthest note, and stores that memory once the chain has come so far.
-func (s *shelf) reach(m witness.Memory, piece Piece) (missed bool, err error) {
+func (s *shelf) reach(m keeping.Memory, piece Piece) (missed bool, err error) {
 	f, goal := s.file, m.Reached.Head
 	if Holds(f.withoutDraft(), goal) {
 		return false, f.remember(m)

@@ -11,7 +11,9 @@ import (
 )
 
 // Notify implements public.Source.
-func (n *Node) Notify(notice record.Notice) (done bool, _ error) { return n.extensions.Notify(notice) }
+func (n *Node) Notify(announcement record.Announcement) (done bool, _ error) {
+	return n.extensions.Notify(announcement)
+}
 
 // Extension implements public.Source.
 func (n *Node) Extension(office, referendum int) (*record.Order, error) {

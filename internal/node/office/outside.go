@@ -58,7 +58,7 @@ func (o *outside) neighbourAt(office int) *neighbour {
 func newOutside(h host.Host, m *federation.Manifest, office int) *outside {
 	longAgo := h.Now() - time.Hour
 	o := &outside{host: h, heard: longAgo, asked: longAgo, askedAll: longAgo}
-	ids := slices.Concat(m.Witnesses(office), m.Offices[office].Relays)
+	ids := slices.Concat(m.KeeperReplicas(office), m.Offices[office].Relays)
 	if parent := m.Offices[office].Parent; parent >= 0 {
 		for replica := range m.Offices[parent].Replicas {
 			ids = append(ids, federation.ReplicaID{Office: parent, Replica: replica})

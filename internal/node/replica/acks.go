@@ -8,33 +8,33 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/node/chain"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/sig"
 )
 
-// A vote or an acknowledgement carries the signature of a [witness.SignedAck], in
-// the field that Raft leaves to its user. In a vote, a [witness.Vote] follows it.
+// A vote or an acknowledgement carries the signature of a [keeping.SignedAck], in
+// the field that Raft leaves to its user. In a vote, a [keeping.Vote] follows it.
 
-// checkedAcks saves checking a signature again, as when nine witnesses answer with the same note.
+// checkedAcks saves checking a signature again, as when nine keepers answer with the same note.
 var checkedAcks = sig.NewMemo(512)
 
-func checkerOf(m *federation.Manifest, office int) witness.Checker {
-	return witness.Checker{Manifest: m, Office: office, Memo: checkedAcks}
+func checkerOf(m *federation.Manifest, office int) keeping.Checker {
+	return keeping.Checker{Manifest: m, Office: office, Memo: checkedAcks}
 }
 
-func (r *Replica) checker() witness.Checker { return checkerOf(r.signer.Manifest(), r.id.Office) }
+func (r *Replica) checker() keeping.Checker { return checkerOf(r.signer.Manifest(), r.id.Office) }
 
 // An ownAck is the last that this process signed. A follower acknowledges one
 // entry several times.
 type ownAck struct {
 	at          chain.Head
 	incarnation uint64
-	signed      witness.SignedAck
+	signed      keeping.SignedAck
 }
 
 // A heardAck is one that a candidate or a leader has been given.
 type heardAck struct {
-	witness.SignedAck
+	keeping.SignedAck
 	checked, sound bool
 }
 
@@ -42,9 +42,9 @@ func agrees(m *pb.Message) bool {
 	return !m.GetReject() && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgAppResp)
 }
 
-func (r *Replica) signAck(at chain.Head, incarnation uint64) witness.SignedAck {
+func (r *Replica) signAck(at chain.Head, incarnation uint64) keeping.SignedAck {
 	if r.lastAck.at != at || r.lastAck.incarnation != incarnation {
-		r.lastAck = ownAck{at, incarnation, witness.SignAck(r.signer, at, incarnation)}
+		r.lastAck = ownAck{at, incarnation, keeping.SignAck(r.signer, at, incarnation)}
 	}
 	return r.lastAck.signed
 }
@@ -55,7 +55,7 @@ func (r *Replica) attachAck(to int, m *pb.Message) {
 		ack := r.signAck(at, r.peers[to].incarnation)
 		m.Context = ack.Signature[:]
 		if m.GetType() == pb.MsgVoteResp {
-			m.Context = witness.AppendVote(m.Context, witness.SignVote(r.signer, m.GetTerm(), to, r.log.end(), r.lie.rival))
+			m.Context = keeping.AppendVote(m.Context, keeping.SignVote(r.signer, m.GetTerm(), to, r.log.end(), r.lie.rival))
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (r *Replica) attachAck(to int, m *pb.Message) {
 // ackedHead returns what is signed for an index in a term, and whether that is the term's claim or one of its entries.
 func (r *Replica) ackedHead(term, index uint64) (chain.Head, bool) {
 	if index == 0 {
-		return witness.ClaimOf(term), true
+		return keeping.ClaimOf(term), true
 	}
 	head := r.log.head(index)
 	return head, head.Term == term
@@ -80,22 +80,22 @@ func (acks heardAcks) from(index uint64) heardAcks {
 
 // takeAck keeps the signature in a vote or acknowledgement of the consent's term. It is checked only once it is needed.
 func (r *Replica) takeAck(from int, m *pb.Message) {
-	t, ack := &r.consent, witness.SignedAck{Replica: from, Index: m.GetIndex()}
+	t, ack := &r.consent, keeping.SignedAck{Replica: from, Index: m.GetIndex()}
 	if _, inTerm := r.ackedHead(t.term, ack.Index); !inTerm || len(m.GetContext()) < len(ack.Signature) {
 		return
 	}
 	ack.Signature = sig.Signature(m.GetContext())
-	acks := t.acks[from].from(min(ack.Index, t.witnessedIndex))
+	acks := t.acks[from].from(min(ack.Index, t.keptIndex))
 	if later := acks.from(ack.Index); len(later) == 0 || later[0].Index != ack.Index {
 		t.acks[from] = slices.Insert(acks, len(acks)-len(later), heardAck{SignedAck: ack})
 	}
 }
 
 // firstAck returns a peer's first acknowledgement from an index on, if there is one and its signature is true.
-func (r *Replica) firstAck(peer int, index uint64) (witness.SignedAck, bool) {
+func (r *Replica) firstAck(peer int, index uint64) (keeping.SignedAck, bool) {
 	acks := r.consent.acks[peer].from(index)
 	if len(acks) == 0 {
-		return witness.SignedAck{}, false
+		return keeping.SignedAck{}, false
 	}
 	ack := &acks[0]
 	if !ack.checked {
@@ -119,14 +119,14 @@ func (r *Replica) noteMajority(own uint64) {
 	slices.Sort(indexes)
 	for _, index := range slices.Backward(slices.Compact(indexes)) {
 		if n, ok := r.noteOf(index, index <= own); ok {
-			r.tellWitnesses(n)
+			r.tellKeepers(n)
 			return
 		}
 	}
 }
 
 // noteOf returns the note of an index, if a majority has signed just that. This replica may be one of them.
-func (r *Replica) noteOf(index uint64, withSelf bool) (witness.Note, bool) {
+func (r *Replica) noteOf(index uint64, withSelf bool) (keeping.Note, bool) {
 	var signers []int
 	for replica, acks := range r.consent.acks {
 		acks = acks.from(index)
@@ -135,9 +135,9 @@ func (r *Replica) noteOf(index uint64, withSelf bool) (witness.Note, bool) {
 		}
 	}
 	if len(signers) < r.majority() {
-		return witness.Note{}, false
+		return keeping.Note{}, false
 	}
-	n := witness.Note{Incarnation: r.incarnation}
+	n := keeping.Note{Incarnation: r.incarnation}
 	n.Head, _ = r.ackedHead(r.consent.term, index)
 	for _, replica := range signers {
 		ack, ok := r.firstAck(replica, index)
@@ -152,7 +152,7 @@ func (r *Replica) noteOf(index uint64, withSelf bool) (witness.Note, bool) {
 			return n, true
 		}
 	}
-	return witness.Note{}, false
+	return keeping.Note{}, false
 }
 
 // signedByAll returns the last index that every replica has acknowledged, or 0 while one of them signs another chain.

@@ -3,11 +3,11 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 func entryOf(e *pb.Entry) Entry {
-	if witness.IsOwnEntry(e.GetData()) {
+	if keeping.IsOwnEntry(e.GetData()) {
 		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
 	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}

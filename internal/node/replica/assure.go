@@ -25,7 +25,7 @@ func (r *Replica) takeDoubt(s *panelist, a keeper.Answer) {
 	}
 	holds := a.HeldFor(r.incarnation)
 	if r.owesAssurance(s) && holds.Term == r.status.Term && holds.Index > 0 && holds.Compare(s.doubt.sent) >= 0 {
-		r.host.Send(s.id, host.KindWitness, keeper.Assure{Doubt: a.Doubt}.Encode())
+		r.host.Send(s.id, host.KindKeeper, keeper.Assure{Doubt: a.Doubt}.Encode())
 	}
 }
 

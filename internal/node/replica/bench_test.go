@@ -9,7 +9,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 )
 
-// BenchmarkEntry gives what an entry costs three replicas and twelve witnesses, without their disks and network.
+// BenchmarkEntry gives what an entry costs three replicas and twelve keepers, without their disks and network.
 // They share one process here, so each signature is checked only once. A village's entry also bears the heartbeats until the next.
 func BenchmarkEntry(b *testing.B) {
 	for _, c := range []struct {
@@ -18,7 +18,7 @@ func BenchmarkEntry(b *testing.B) {
 		down int
 	}{{"city", 20 * time.Millisecond, 0}, {"city with a replica down", 20 * time.Millisecond, 1}, {"village", 610 * time.Millisecond, 0}} {
 		b.Run(c.name, func(b *testing.B) {
-			g := newGroupIn(b, 1, fourWitnessOffices)
+			g := newGroupIn(b, 1, fourKeeperOffices)
 			g.settle()
 			cutPower(g.machines[3-c.down:]...)
 			g.Run(3 * time.Second)
@@ -48,7 +48,7 @@ func (g *group) countCosts() map[string]int {
 			counts["outside"]++
 		}
 	})
-	for _, m := range slices.Concat(g.machines, g.witnesses) {
+	for _, m := range slices.Concat(g.machines, g.keepers) {
 		m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
 			if op == world.Sync {
 				counts["syncs"]++
@@ -61,7 +61,7 @@ func (g *group) countCosts() map[string]int {
 
 // BenchmarkIdleTurn gives what a leader's replica adds to a turn that is none of its business, such as a voter's frame.
 func BenchmarkIdleTurn(b *testing.B) {
-	g := newGroupIn(b, 1, fourWitnessOffices)
+	g := newGroupIn(b, 1, fourKeeperOffices)
 	g.commit("a")
 	g.Run(time.Second)
 	for b.Loop() {

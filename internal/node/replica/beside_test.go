@@ -19,7 +19,7 @@ func TestAnEntryGoesFirstToAKeeperOnOtherHosts(t *testing.T) {
 		return fmt.Sprintf("host%d.operator%d.invalid:%d", id.Replica, id.Office%parent, 7100+id.Office)
 	}
 	g := newGroupIn(t, 1, federationtest.New(spec))
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		if m.ID.Office != parent {
 			m.Lag = distance
 		}

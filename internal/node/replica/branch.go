@@ -8,7 +8,7 @@ import (
 
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // maxBranch bounds the entries that wait in memory. An honest leader's have not counted, and so are fewer.
@@ -31,8 +31,8 @@ type branch struct {
 	entries []*pb.Entry
 	heads   []chain.Head // of as many of those as were needed
 	bytes   int
-	lists   witness.Lists
-	leaders witness.Leaders
+	lists   keeping.Lists
+	leaders keeping.Leaders
 }
 
 // leadsThrough reports whether entries are waiting, and a head is on their chain.
@@ -82,7 +82,7 @@ func (r *Replica) grow(b *branch, entries []*pb.Entry) error {
 		default:
 			b.lists, b.leaders = r.log.lists.UpTo(b.base), r.log.leaders.UpTo(b.base)
 		}
-		if err := r.judge().CheckEntry(witness.Log{End: end, Head: head, Lists: b.lists, Leaders: b.leaders}, at.Term, e.GetData()); err != nil {
+		if err := r.judge().CheckEntry(keeping.Log{End: end, Head: head, Lists: b.lists, Leaders: b.leaders}, at.Term, e.GetData()); err != nil {
 			return fmt.Errorf("entry %d: %w", at.Index, err)
 		}
 		b.entries, b.bytes = append(b.entries, e), b.bytes+len(e.GetData())+entryOverhead

@@ -19,7 +19,7 @@ func TestFetchGetsPastAPieceWithNothingNew(t *testing.T) {
 		g.commit(fmt.Sprint(n, strings.Repeat(".", 600<<10)))
 	}
 	g.Run(15 * time.Second)
-	mend := g.sever(g.machines, g.witnesses)
+	mend := g.sever(g.machines, g.keepers)
 	for n := range 130 {
 		g.propose(g.leader(), fmt.Sprint("never counts ", n))
 	}
@@ -38,7 +38,7 @@ func TestOneOldDiskEndsTheWaitBesideAnEmptyKeeper(t *testing.T) {
 		g.commit("saved")
 		g.settle()
 		found := backUp(g.machines[0])
-		wipe(slices.Concat(g.machines, g.witnesses[:3])...)
+		wipe(slices.Concat(g.machines, g.keepers[:3])...)
 		if keepers > 1 { // otherwise nobody knows of the loss
 			g.expectStall("have lost their copies", 0, 1, 2)
 		}
@@ -52,9 +52,9 @@ func TestOneOldDiskEndsNoWaitBesideTwoEmptyKeepers(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(15 * time.Second)
-	found, mend := backUp(g.machines[0]), g.sever(g.machines, g.witnesses[6:])
+	found, mend := backUp(g.machines[0]), g.sever(g.machines, g.keepers[6:])
 	g.commit("saved")
-	wipe(slices.Concat(g.machines, g.witnesses[:6])...)
+	wipe(slices.Concat(g.machines, g.keepers[:6])...)
 	found()
 	mend()
 	g.expectStall("have lost their copies", 0, 1, 2)
@@ -70,7 +70,7 @@ func TestReplacedMachinesStayStoppedAfterARollingRestart(t *testing.T) {
 	}
 	old, fresh := g.machines, g.Replace(g.machines)
 	g.sever(old, fresh)
-	mend := g.sever(old, g.witnesses)
+	mend := g.sever(old, g.keepers)
 	g.machines = fresh
 	g.expectRebuild(10 * time.Second)
 	g.After(10*time.Second, old[0].Pause()) // so that one of the other two stands
@@ -84,7 +84,7 @@ func TestReplacedMachinesStayStoppedAfterARollingRestart(t *testing.T) {
 func newGroupWithFullKeepers(t *testing.T) *group {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Disk.Capacity = 1
 	}
 	g.propose(0, strings.Repeat("b", 900<<10))
@@ -96,7 +96,7 @@ func TestLeaderStaysAndSaysThatItsKeepersAreFull(t *testing.T) {
 	if g.expectStall("are full", 0); g.node(0).Status().Term > 1 {
 		t.Errorf("replica 0 says %+v", g.node(0).Status())
 	}
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Disk.Capacity = 0
 	}
 	g.expectService(0)
@@ -110,7 +110,7 @@ func TestFullKeeperIsTriedEverMoreSeldom(t *testing.T) {
 			pieces++
 		}
 	})
-	if g.Run(time.Minute); pieces > 6*len(g.witnesses) {
+	if g.Run(time.Minute); pieces > 6*len(g.keepers) {
 		t.Errorf("the keepers got %d pieces in a minute", pieces)
 	}
 }
@@ -119,8 +119,8 @@ func TestKeeperThatStartsEmptyIsRefilledAtOnce(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(15 * time.Second)
-	cutPower(g.witnesses[:3]...)
-	wipe(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
+	wipe(g.keepers[:3]...)
 	g.Run(3 * time.Second)
 	g.expectFullCopies()
 }

@@ -3,15 +3,15 @@ package replica
 import (
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // certified says how far this replica knows for itself that its log counts. Raft hears of no commit beyond that.
 type certified struct {
-	witness.Certificate
+	keeping.Certificate
 	// ahead is the first certificate that has come before its entries. Later ones do
 	// not replace it, or a follower that is always a little behind would never reach one.
-	ahead *witness.Certificate
+	ahead *keeping.Certificate
 }
 
 // countedIndex returns the last entry that is known to count.
@@ -19,15 +19,15 @@ func (r *Replica) countedIndex() uint64 { return max(r.applied, r.certified.Head
 
 // certify has a leader find out how far its entries count, and make the certificate of that.
 func (r *Replica) certify() {
-	for _, path := range []func() (witness.Certificate, bool){r.lightCertificate, r.strictCertificate} {
+	for _, path := range []func() (keeping.Certificate, bool){r.lightCertificate, r.strictCertificate} {
 		if c, ok := path(); ok {
-			r.certified.Certificate, r.consent.witnessedIndex = c, c.Head.Index
+			r.certified.Certificate, r.consent.keptIndex = c, c.Head.Index
 		}
 	}
 }
 
 // lastWritten returns the last entry of this leader's term that is written, by what held says of each keeper.
-func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Position) uint64 {
+func (r *Replica) lastWritten(d keeping.Depth, held func(*panelist) disklog.Position) uint64 {
 	holds := make([]disklog.Position, 0, smallset.Capacity)
 	for _, s := range r.panel.panelists {
 		holds = append(holds, held(s))
@@ -36,13 +36,13 @@ func (r *Replica) lastWritten(d witness.Depth, held func(*panelist) disklog.Posi
 }
 
 // lightCertificate is for what every replica has synced. That outlasts any one old disk, so a shallow note is enough.
-func (r *Replica) lightCertificate() (c witness.Certificate, ok bool) {
+func (r *Replica) lightCertificate() (c keeping.Certificate, ok bool) {
 	held := func(s *panelist) disklog.Position { return s.holds }
 	if r.judge().ChecksKeepers() {
 		held = r.reported
 	}
-	index := min(r.signedByAll(), r.lastWritten(witness.Shallow, held))
-	if index <= r.consent.witnessedIndex {
+	index := min(r.signedByAll(), r.lastWritten(keeping.Shallow, held))
+	if index <= r.consent.keptIndex {
 		return c, false
 	}
 	for peer := range r.peers {
@@ -59,12 +59,12 @@ func (r *Replica) lightCertificate() (c witness.Certificate, ok bool) {
 	if r.judge().ChecksKeepers() && !r.addReports(&c) {
 		return c, false
 	}
-	c.Word = witness.SignCounted(r.signer, c.Head)
+	c.Word = keeping.SignCounted(r.signer, c.Head)
 	return c, true
 }
 
 // addReports adds the keepers' reports to a light certificate, or else a waiver.
-func (r *Replica) addReports(c *witness.Certificate) bool {
+func (r *Replica) addReports(c *keeping.Certificate) bool {
 	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
 	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return r.panel.members.IsWeighty(r.log.lists, keepers) })
 	if waiver := r.waiver(); !ok && waiver != nil {
@@ -76,15 +76,15 @@ func (r *Replica) addReports(c *witness.Certificate) bool {
 }
 
 // strictCertificate is for what only a majority has synced.
-func (r *Replica) strictCertificate() (c witness.Certificate, ok bool) {
-	index := r.lastWritten(witness.Deep, r.reported)
-	if index <= r.consent.witnessedIndex {
+func (r *Replica) strictCertificate() (c keeping.Certificate, ok bool) {
+	index := r.lastWritten(keeping.Deep, r.reported)
+	if index <= r.consent.keptIndex {
 		return c, false
 	}
 	c.Head = r.log.head(index)
 	rule := r.rule()
 	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
-	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, witness.Deep) })
+	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, keeping.Deep) })
 	c.Reports = r.reportsOf(needed)
 	return c, ok
 }
@@ -102,14 +102,14 @@ func (r *Replica) reported(s *panelist) disklog.Position {
 }
 
 // believe takes a certificate that shows more of this log to count.
-func (r *Replica) believe(c witness.Certificate, firstHand smallset.Set) {
+func (r *Replica) believe(c keeping.Certificate, firstHand smallset.Set) {
 	if c.Head.Index > r.certified.Head.Index && r.judge().CheckCertificate(r.log.view(), c, firstHand) == nil {
 		r.certified.Certificate = c
 	}
 }
 
 // takeCertificate checks one that a peer has sent with a message of Raft, or keeps it until its entries have come.
-func (r *Replica) takeCertificate(from int, c witness.Certificate) {
+func (r *Replica) takeCertificate(from int, c keeping.Certificate) {
 	if c.Reach() > r.log.History().Last().Index {
 		if ahead := r.certified.ahead; ahead == nil || ahead.Head.Term != c.Head.Term {
 			r.certified.ahead = &c

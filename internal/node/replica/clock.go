@@ -92,7 +92,7 @@ func (r *Replica) ownOrigin(now time.Duration) (time.Time, bool) {
 	// The truth lies between two of the clocks, which are the same one if all
 	// were heard. Within that range the time goes on as it was last agreed, so
 	// that a slow clock does not take over when a right one falls silent. It goes on by one
-	// steady clock, which may be wrong too, so the witnesses' clocks bound it from both sides.
+	// steady clock, which may be wrong too, so the keepers' clocks bound it from both sides.
 	slices.SortFunc(origins, time.Time.Compare)
 	earliest, latest := origins[len(origins)-r.majority()], origins[r.majority()-1]
 	running := r.origin
@@ -101,7 +101,7 @@ func (r *Replica) ownOrigin(now time.Duration) (time.Time, bool) {
 	}
 	origin := later(running, earliest)
 	if origin.Before(latest) {
-		origin = later(origin, r.witnessedOrigins().reached)
+		origin = later(origin, r.keptOrigins().reached)
 	}
 	if !r.gap.open && !r.believes(latest, own) {
 		origin = running
@@ -136,13 +136,13 @@ func (r *Replica) restrain(origin, reached time.Time) time.Time {
 		}
 		return limit
 	}
-	if limit := r.witnessedOrigins().limit; !limit.IsZero() {
+	if limit := r.keptOrigins().limit; !limit.IsZero() {
 		if r.panel.freshClock { // older readings have been carried along by this steady clock too
 			r.bearOut(within(limit))
 		}
 		return within(limit)
 	}
-	if r.host.Now()-r.followedAt <= lately { // in an election, until the witnesses have answered
+	if r.host.Now()-r.followedAt <= lately { // in an election, until the keepers have answered
 		return origin
 	}
 	return within(r.carriedByMajority(origin))
@@ -158,7 +158,7 @@ func (r *Replica) bearOut(origin time.Time) {
 
 // carriedByMajority returns the origin to which a majority's time sources have carried the time since it was last
 // borne out. Of two that drift apart that is the slower. If it is the wrong one, no late ballot is saved
-// for it: nothing counts before the witnesses answer, and their answers put the time right.
+// for it: nothing counts before the keepers answer, and their answers put the time right.
 func (r *Replica) carriedByMajority(own time.Time) time.Time {
 	origins := []time.Time{own}
 	for c := range r.currentClocks {
@@ -175,19 +175,19 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// witnessed is what the witnesses' offices say of the time. An office has reached a time if a majority
+// kept is what the keepers' offices say of the time. An office has reached a time if a majority
 // of its clocks has, and is short of it if a majority is, however late their answers were.
 // With a replica away and a wrong clock, it may say neither.
-type witnessed struct {
+type kept struct {
 	reached time.Time // the latest that no fewer offices have reached than are short of
 	limit   time.Time // beyond it, more are short than have reached
 	short   time.Time // beyond it, any is short
 }
 
-// witnessedOrigins goes by the offices that have answered lately. If none has, all are the zero time.
-func (r *Replica) witnessedOrigins() witnessed { return r.witnessedWithin(lately) }
+// keptOrigins goes by the offices that have answered lately. If none has, all are the zero time.
+func (r *Replica) keptOrigins() kept { return r.keptWithin(lately) }
 
-func (r *Replica) witnessedWithin(age time.Duration) (w witnessed) {
+func (r *Replica) keptWithin(age time.Duration) (w kept) {
 	var lower, upper []time.Time
 	for _, office := range r.panel.offices {
 		if span, ok := r.clocksOf(office, func(s *panelist) bool { return r.host.Now()-s.heardAt <= age }); ok {

@@ -28,7 +28,7 @@ func (g *group) hasEverything(m *world.Machine) bool {
 
 func (g *group) expectFullCopies() {
 	g.t.Helper()
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		if !g.hasEverything(m) {
 			g.t.Fatalf("the keeper %v lacks an entry", m.ID)
 		}
@@ -49,10 +49,10 @@ func TestKeepersSeeNoEntry(t *testing.T) {
 }
 
 func TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.settle()
 	syncs := 0
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
 			if op == world.Sync {
 				syncs++
@@ -65,14 +65,14 @@ func TestBusyOfficeCostsItsKeepersLittleMoreThanTwoOfficesSyncs(t *testing.T) {
 		g.commit(fmt.Sprint(n))
 		g.Run(time.Second)
 	}
-	if most := entries*6 + entries*6/timing.KeeperBatch + len(g.witnesses); syncs > most {
+	if most := entries*6 + entries*6/timing.KeeperBatch + len(g.keepers); syncs > most {
 		t.Errorf("%d entries took %d syncs, and not %d", entries, syncs, most)
 	}
 }
 
 // More copies would make no entry quicker here, and on a disk that all share they make each one slower.
 func TestOfficeAsksNoMoreKeepersWhenEveryDiskIsSlow(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.settle()
 	g.Weather.Work = world.Delay{Min: 800 * time.Millisecond, Max: 2500 * time.Millisecond}
 	counts := g.countCosts()
@@ -89,9 +89,9 @@ func TestOfficeAsksNoMoreKeepersWhenEveryDiskIsSlow(t *testing.T) {
 
 func TestLargeEntriesLeaveTheLeaderOnceForEachKeeperOffice(t *testing.T) {
 	const size, entries = 200 << 10, 60
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.settle()
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Lag = 10 * time.Millisecond
 	}
 	g.Run(time.Second)
@@ -115,7 +115,7 @@ func TestLargeEntryCountsAlthoughTheKeeperThatWasToPassItOnIsGone(t *testing.T) 
 	for gone := range 3 {
 		g := newGroupIn(t, 1, newFederation(1, 3))
 		g.commit("a")
-		g.witnesses[gone].CutPower()
+		g.keepers[gone].CutPower()
 		for n, limit := 0, 2*timing.Heartbeat; n < 5; n, limit = n+1, 20*time.Millisecond {
 			entry := fmt.Sprint(n, strings.Repeat(".", 100<<10))
 			g.propose(0, entry)
@@ -141,7 +141,7 @@ func TestKeeperThatHasLostItsCopyIsRefilled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newGroupIn(t, 1, newFederation(1, 3))
 			g.commit("a")
-			m := g.witnesses[1]
+			m := g.keepers[1]
 			old := m.Disk.Image()
 			for n := range 10 {
 				g.commit(fmt.Sprint(n, strings.Repeat(".", 600<<10)))
@@ -149,7 +149,7 @@ func TestKeeperThatHasLostItsCopyIsRefilled(t *testing.T) {
 			g.Run(time.Second)
 			lose(m, old)
 			m.Start()
-			g.Run(timing.IdleWitnesses + 2*time.Second)
+			g.Run(timing.IdleKeepers + 2*time.Second)
 			g.expectFullCopies()
 		})
 	}
@@ -194,7 +194,7 @@ func TestCopyThatFailsRaisesAnAlarmAndStopsNeitherOffice(t *testing.T) {
 // The leader's line carries one entry in three seconds. Each goes to two keeper offices. The first two, which show how thin it is, may go to all four.
 func TestOnAThinLineTheOtherKeepersWaitUntilTheRushIsOver(t *testing.T) {
 	const size, entries, each = 100 << 10, 20, 3 * time.Second
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.settle()
 	var free time.Duration // when the line will have carried all that it has taken
 	g.Drop = func(e world.Event) bool {
@@ -205,7 +205,7 @@ func TestOnAThinLineTheOtherKeepersWaitUntilTheRushIsOver(t *testing.T) {
 		for at := timing.SlowMessage; at < free-g.Now(); at += time.Second {
 			g.After(at, func() { g.machines[0].Turn(g.node(0).LineIsBusy) })
 		}
-		to := g.witnesses[slices.IndexFunc(g.witnesses, func(m *world.Machine) bool { return m.ID == e.Peer })]
+		to := g.keepers[slices.IndexFunc(g.keepers, func(m *world.Machine) bool { return m.ID == e.Peer })]
 		g.After(free-g.Now(), func() { to.Turn(func() { to.Program().Peer(e.Machine, e.Message, e.Body) }) })
 		return true
 	}

@@ -12,7 +12,7 @@ import (
 // earlyAlarm is how long a replica reports that it was sent an entry too early.
 const earlyAlarm = time.Minute
 
-// An earliness is the last entry that came too early by the witnesses' clocks too.
+// An earliness is the last entry that came too early by the keepers' clocks too.
 type earliness struct {
 	from  int
 	due   time.Time
@@ -23,7 +23,7 @@ type earliness struct {
 // such a message, so the entry cannot be committed on its leader's word alone.
 //
 // The agreed time is of no use here, since a follower has it from its leader. It goes by its
-// own clock, and if that may be slow, by the witnesses'. They have answered when the leader sends the entry again.
+// own clock, and if that may be slow, by the keepers'. They have answered when the leader sends the entry again.
 func (r *Replica) tooEarly(from int, entries []*pb.Entry) bool {
 	if r.due == nil {
 		return false
@@ -41,8 +41,8 @@ func (r *Replica) IsEarly(from int, due time.Time) bool {
 	if !after(r.host.Wall()) {
 		return false
 	}
-	r.callWitnesses(timing.Heartbeat)
-	w := r.witnessedOrigins()
+	r.callKeepers(timing.Heartbeat)
+	w := r.keptOrigins()
 	if w.reached.IsZero() {
 		return true
 	}
@@ -61,7 +61,7 @@ func (r *Replica) judgeEarlyEntry() {
 	if e.due.IsZero() {
 		return
 	}
-	if w := r.witnessedWithin(clockSlip); !w.short.IsZero() {
+	if w := r.keptWithin(clockSlip); !w.short.IsZero() {
 		if e.due.Sub(w.short.Add(r.host.Now())) > api.MaxSkew {
 			e.until = r.host.Now() + earlyAlarm
 		}

@@ -75,7 +75,7 @@ func (r *Replica) noteRole() {
 		r.beginVoteWait()
 	case was.state == raft.StateCandidate && now.state == raft.StateFollower && !e.refused && r.host.Now()-e.stoodAt < timing.VoteWait/2:
 		// A majority has promptly said no, so the campaigns that nobody heard are no reason to wait long.
-		// Over slow links, or more than once, that would unseat winners who are waiting for far witnesses.
+		// Over slow links, or more than once, that would unseat winners who are waiting for far keepers.
 		e.tries, e.refused = 0, true
 		r.setAlarm(r.jitter(timing.VoteWait), r.wake)
 	}
@@ -95,21 +95,21 @@ func (r *Replica) wake() {
 		if r.applied >= r.readyAt && !r.aside() && r.host.Now() >= r.handover.holdUntil {
 			must(r.node.Campaign())
 		}
-		if r.askWitnesses(); e.tries > 0 { // the election may have to be a fence
-			r.callWitnesses(timing.PeerDoubt)
+		if r.askKeepers(); e.tries > 0 { // the election may have to be a fence
+			r.callKeepers(timing.PeerDoubt)
 		}
 		r.setAlarm(r.jitter(backOff(timing.CampaignRetry, e.tries, 5)), r.wake)
 		e.tries++
 	}
 }
 
-// keepClaiming has a candidate's voters wait with it, however far away the witnesses are.
+// keepClaiming has a candidate's voters wait with it, however far away the keepers are.
 func (r *Replica) keepClaiming() {
 	if r.considerHandover() || r.giveOtherChainATurn() {
 		return
 	}
 	r.sendAll(kindBeat)
-	// With every replica's vote it may need fewer witnesses.
+	// With every replica's vote it may need fewer keepers.
 	end := r.log.History().Last()
 	for i, vote := range r.consent.votes {
 		if vote == nil {
@@ -119,7 +119,7 @@ func (r *Replica) keepClaiming() {
 			})
 		}
 	}
-	r.remindWitnesses()
+	r.remindKeepers()
 	r.setAlarm(timing.Heartbeat, r.wake)
 }
 

@@ -138,7 +138,7 @@ func TestCutOffLeaderStepsDown(t *testing.T) {
 	}
 }
 
-// The leader's sync runs beside the followers', the witnesses' follows, and all hear of the commit at once.
+// The leader's sync runs beside the followers', the keepers' follows, and all hear of the commit at once.
 func TestCommitTakesTwoSyncsAndTwoRoundTrips(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
@@ -317,12 +317,12 @@ func TestFastTimeSourceDoesNotCarryTheClockAlong(t *testing.T) {
 	}
 }
 
-func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
+func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutKeepers(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
 	fast := g.awaitLeader()
 	g.machines[(fast+1)%3].Kill()
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Kill()
 	}
 	for range 450 {
@@ -335,21 +335,21 @@ func TestFastTimeSourceDoesNotCarryTheClockAlongWithoutWitnesses(t *testing.T) {
 }
 
 // Every office has a dead replica and a slow clock.
-func TestLateWitnessesDoNotSetTheClockBackForGood(t *testing.T) {
+func TestLateKeepersDoNotSetTheClockBackForGood(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(2, 3))
 	g.settle()
-	for i, m := range slices.Concat(g.machines, g.witnesses) {
+	for i, m := range slices.Concat(g.machines, g.keepers) {
 		if i%3 == 1 {
 			m.Skew = -30 * time.Second
 		}
 	}
 	for step := range 300 {
-		for i, m := range slices.Concat(g.machines, g.witnesses) {
+		for i, m := range slices.Concat(g.machines, g.keepers) {
 			if step == 20 && i%3 == 2 {
 				m.Kill()
 			}
 		}
-		for _, m := range g.witnesses {
+		for _, m := range g.keepers {
 			if m.Lag = 0; step >= 50 && step < 150 {
 				m.Lag = 2 * time.Second
 			}
@@ -361,13 +361,13 @@ func TestLateWitnessesDoNotSetTheClockBackForGood(t *testing.T) {
 	}
 }
 
-// The leader's peer is slow, and so are all of one witness office, or one of the two that each has left.
-func TestSlowWitnessesDoNotHoldTheClockBack(t *testing.T) {
+// The leader's peer is slow, and so are all of one keeper office, or one of the two that each has left.
+func TestSlowKeepersDoNotHoldTheClockBack(t *testing.T) {
 	for _, whole := range []bool{true, false} {
 		g := newGroupIn(t, 1, newFederation(2, 3))
 		g.settle()
 		g.Run(time.Second)
-		for i, m := range g.witnesses {
+		for i, m := range g.keepers {
 			if whole && i < 3 || !whole && i%3 == 0 {
 				m.Skew = -time.Hour
 			} else if !whole && i%3 == 1 {
@@ -400,14 +400,14 @@ func TestASplitVoteAfterAnOutageIsSoonRepeated(t *testing.T) {
 	}
 }
 
-func TestRefusedCandidatesLetAWinnerReachFarWitnesses(t *testing.T) {
+func TestRefusedCandidatesLetAWinnerReachFarKeepers(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 5)
 		g.settle()
 		for _, m := range g.machines {
 			m.Lag = 100 * time.Millisecond
 		}
-		for _, m := range g.witnesses {
+		for _, m := range g.keepers {
 			m.Lag = 400 * time.Millisecond
 		}
 		g.Run(3 * time.Second)

@@ -22,7 +22,7 @@ func TestEntriesAreExaminedWhileTheyAreSynced(t *testing.T) {
 	const hop, work = 2 * time.Millisecond, 25 * time.Millisecond // a sync, or a check
 	g.Weather = world.Weather{Message: world.Delay{Min: hop, Max: hop}, Work: world.Delay{Min: work, Max: work}}
 	g.Run(time.Second)
-	// The witnesses add a round trip and a sync. Checks that began only then would add a third.
+	// The keepers add a round trip and a sync. Checks that began only then would add a third.
 	g.propose(0, "alone")
 	g.await("a follower to apply it", 5*hop+2*work+time.Millisecond, func() bool { return g.node(1).applied == founding+1 })
 	for i := range 8 { // the first has a sync to itself, and the others share the next

@@ -15,7 +15,7 @@ import (
 	"referendum/internal/node/replica"
 )
 
-// stormFederations have two to six offices, and so from one witness office to four.
+// stormFederations have two to six offices, and so from one keeper office to four.
 var stormFederations = func() (all []*federationtest.Federation) {
 	for _, shape := range [][2]int{{1, 3}, {1, 3}, {2, 3}, {2, 3}, {3, 3}, {5, 3}, {1, 5}, {2, 5}} {
 		all = append(all, newFederation(shape[0], shape[1]))
@@ -23,7 +23,7 @@ var stormFederations = func() (all []*federationtest.Federation) {
 	return all
 }()
 
-// TestStormInEveryOffice has offices that are each other's witnesses, and strikes them all at once.
+// TestStormInEveryOffice has offices that are each other's keepers, and strikes them all at once.
 func TestStormInEveryOffice(t *testing.T) {
 	seeds := seeds
 	if seeds == defaultSeeds {
@@ -47,7 +47,7 @@ func stormInEveryOfficeOf(t *testing.T, seed uint64, f *federationtest.Federatio
 	storm := w.NewStorm(offices, gap*time.Duration(1+w.Rand.IntN(4)), statusOf)
 	storm.Worsen()
 	storm.Widen()
-	storm.Overlap = len(f.Manifest.WitnessOffices(0)) >= 3
+	storm.Overlap = len(f.Manifest.KeeperOffices(0)) >= 3
 	for n := range 80 {
 		w.Run(w.Between(0, 2*gap))
 		g := world.Pick(w, groups)
@@ -83,8 +83,8 @@ func startEveryOffice(t *testing.T, w *world.World, f *federationtest.Federation
 		groups, offices = append(groups, g), append(offices, g.machines)
 	}
 	for _, g := range groups {
-		for _, id := range f.Manifest.Witnesses(g.office) {
-			g.witnesses = append(g.witnesses, offices[id.Office][id.Replica])
+		for _, id := range f.Manifest.KeeperReplicas(g.office) {
+			g.keepers = append(g.keepers, offices[id.Office][id.Replica])
 		}
 	}
 	start(slices.Concat(offices...)...)

@@ -7,7 +7,7 @@ import (
 
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/wire"
 )
 
@@ -32,7 +32,7 @@ func (r *Replica) bringsNoEntry(to int, m *pb.Message) bool {
 // asksForWhatIsPutOff reports whether Raft sends an append only because it has not heard of the acknowledgement of
 // an unhurried entry. It does that at each heartbeat. For any other entry the append goes, since it may show up a fork.
 func (r *Replica) asksForWhatIsPutOff(to int, m *pb.Message) bool {
-	return r.bringsNoEntry(to, m) && r.consent.witnessedIndex >= r.panel.told.Index && r.noteCanWait()
+	return r.bringsNoEntry(to, m) && r.consent.keptIndex >= r.panel.told.Index && r.noteCanWait()
 }
 
 // bringsOnlyCommit reports whether an append has nothing for a follower but the news that more of its entries count.
@@ -79,9 +79,9 @@ func (r *Replica) follow(from int, m *pb.Message) error {
 	if m.GetType() == pb.MsgApp {
 		in.Fill(prev.Hash[:])
 	}
-	var c witness.Certificate
+	var c keeping.Certificate
 	if in.Len() > 0 {
-		c = witness.ReadCertificate(in)
+		c = keeping.ReadCertificate(in)
 	}
 	if err := in.Done(); err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -35,10 +35,10 @@ type forger struct {
 
 	heads   []chain.Head // of all entries that it knows, in the order in which it got them
 	links   map[chain.Head]link
-	acks    map[chain.Head]map[int]witness.SignedAck
-	votes   map[uint64][]witness.Vote
-	reports []witness.KeeperReport
-	waivers []witness.SignedAck
+	acks    map[chain.Head]map[int]keeping.SignedAck
+	votes   map[uint64][]keeping.Vote
+	reports []keeping.KeeperReport
+	waivers []keeping.SignedAck
 }
 
 type link struct {
@@ -50,7 +50,7 @@ type link struct {
 func newForger(t testing.TB, seed uint64, f *federationtest.Federation) *forger {
 	l := &forger{
 		group: newGroupIn(t, seed, f), signer: f.Signer(0, 0), keys: chain.NewKeys(f.Manifest, 0, f.Secrets[0][0]),
-		headers: map[int][]byte{}, links: map[chain.Head]link{}, acks: map[chain.Head]map[int]witness.SignedAck{}, votes: map[uint64][]witness.Vote{},
+		headers: map[int][]byte{}, links: map[chain.Head]link{}, acks: map[chain.Head]map[int]keeping.SignedAck{}, votes: map[uint64][]keeping.Vote{},
 	}
 	l.Tap(l.overhear)
 	l.commit("a")
@@ -101,43 +101,43 @@ func (l *forger) hear(e world.Event) {
 	if e.Machine.Office != l.office {
 		message, _ := keeper.Decode(e.Body)
 		if a, ok := message.(keeper.Answer); ok && a.Report != nil {
-			place := slices.Index(l.signer.Manifest().Witnesses(l.office), e.Machine)
-			l.reports = append(l.reports, witness.KeeperReport{Keeper: place, Report: *a.Report})
+			place := slices.Index(l.signer.Manifest().KeeperReplicas(l.office), e.Machine)
+			l.reports = append(l.reports, keeping.KeeperReport{Keeper: place, Report: *a.Report})
 		}
 		return
 	}
 	if isWaiver(e) {
-		l.waivers = []witness.SignedAck{{Replica: e.Machine.Replica, Signature: sig.Signature(e.Body[len(e.Body)-len(sig.Signature{}):])}}
+		l.waivers = []keeping.SignedAck{{Replica: e.Machine.Replica, Signature: sig.Signature(e.Body[len(e.Body)-len(sig.Signature{}):])}}
 	}
 	m := raftMessage(e)
 	if len(m.GetContext()) == 0 || m.GetType() != pb.MsgVoteResp && m.GetType() != pb.MsgAppResp {
 		return
 	}
-	ack := witness.SignedAck{Replica: e.Machine.Replica, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}
+	ack := keeping.SignedAck{Replica: e.Machine.Replica, Index: m.GetIndex(), Signature: sig.Signature(m.GetContext())}
 	if m.GetType() == pb.MsgVoteResp {
-		l.votes[m.GetTerm()] = append(l.votes[m.GetTerm()], witness.ReadVote(wire.NewReader(m.GetContext()[len(ack.Signature):])))
-		l.acksOf(witness.ClaimOf(m.GetTerm()))[ack.Replica] = ack
+		l.votes[m.GetTerm()] = append(l.votes[m.GetTerm()], keeping.ReadVote(wire.NewReader(m.GetContext()[len(ack.Signature):])))
+		l.acksOf(keeping.ClaimOf(m.GetTerm()))[ack.Replica] = ack
 	}
 	for _, head := range l.heads {
-		if head.Index == ack.Index && (witness.Checker{Manifest: l.signer.Manifest()}).CheckAck(ack, head, l.incarnation()) == nil {
+		if head.Index == ack.Index && (keeping.Checker{Manifest: l.signer.Manifest()}).CheckAck(ack, head, l.incarnation()) == nil {
 			l.acksOf(head)[ack.Replica] = ack
 		}
 	}
 }
 
-func (l *forger) acksOf(head chain.Head) map[int]witness.SignedAck {
+func (l *forger) acksOf(head chain.Head) map[int]keeping.SignedAck {
 	if l.acks[head] == nil {
-		l.acks[head] = map[int]witness.SignedAck{0: witness.SignAck(l.signer, head, l.incarnation())}
+		l.acks[head] = map[int]keeping.SignedAck{0: keeping.SignAck(l.signer, head, l.incarnation())}
 	}
 	return l.acks[head]
 }
 
-func (l *forger) sortedAcksOf(head chain.Head) []witness.SignedAck {
-	return slices.SortedFunc(maps.Values(l.acksOf(head)), func(a, b witness.SignedAck) int { return a.Replica - b.Replica })
+func (l *forger) sortedAcksOf(head chain.Head) []keeping.SignedAck {
+	return slices.SortedFunc(maps.Values(l.acksOf(head)), func(a, b keeping.SignedAck) int { return a.Replica - b.Replica })
 }
 
 // reportsThat returns each keeper's first report that passes a test.
-func (l *forger) reportsThat(test func(witness.Report) bool) (reports []witness.KeeperReport) {
+func (l *forger) reportsThat(test func(keeping.Report) bool) (reports []keeping.KeeperReport) {
 	var keepers smallset.Set
 	for _, r := range l.reports {
 		if test(r.Report) && !keepers.Has(r.Keeper) {
@@ -165,7 +165,7 @@ func (l *forger) write(head chain.Head, entries ...string) chain.Head {
 
 // leaveOut adds a list, with the best certificate that it has of some entry.
 func (l *forger) leaveOut(prev chain.Head, offices smallset.Set, certified chain.Head) chain.Head {
-	return l.add(prev, prev.Term, witness.Absence{Offices: offices}.Entry(l.certificates(certified)[0]))
+	return l.add(prev, prev.Term, keeping.Absence{Offices: offices}.Entry(l.certificates(certified)[0]))
 }
 
 // path returns the heads of a whole log.
@@ -209,7 +209,7 @@ func (l *forger) show(end chain.Head, followers ...int) {
 // deposit sends some keepers a note with its whole log, or a claim, and asks for their reports.
 func (l *forger) deposit(end chain.Head, keepers []*world.Machine) {
 	tell := keeper.Tell{Ask: keeper.Ask{Incarnation: l.incarnation()}, Goal: keeper.Goal{WantsReport: true}}
-	tell.Note = witness.Note{Head: end, Incarnation: l.incarnation()}
+	tell.Note = keeping.Note{Head: end, Incarnation: l.incarnation()}
 	tell.Note.Signers = copy(tell.Note.Acks[:len(l.machines)/2+1], l.sortedAcksOf(end))
 	for _, head := range l.path(end) {
 		entry := l.links[head]
@@ -223,23 +223,23 @@ func (l *forger) deposit(end chain.Head, keepers []*world.Machine) {
 
 // certificates returns a strict and a light one with the signatures that it has, the better one
 // first. Two more follow, in which it has put its own signature in place of all others.
-func (l *forger) certificates(head chain.Head) []witness.Certificate {
-	light := witness.Certificate{Head: head, Word: witness.SignCounted(l.signer, head), Incarnation: l.incarnation()}
-	forgedLight, forgedStrict := light, witness.Certificate{Head: head}
+func (l *forger) certificates(head chain.Head) []keeping.Certificate {
+	light := keeping.Certificate{Head: head, Word: keeping.SignCounted(l.signer, head), Incarnation: l.incarnation()}
+	forgedLight, forgedStrict := light, keeping.Certificate{Head: head}
 	for replica := range l.machines {
-		forgedLight.Acks = append(forgedLight.Acks, witness.SignedAck{Replica: replica, Index: head.Index, Signature: light.Word})
+		forgedLight.Acks = append(forgedLight.Acks, keeping.SignedAck{Replica: replica, Index: head.Index, Signature: light.Word})
 	}
-	for place := range l.witnesses {
-		report := witness.Report{Term: head.Term, Head: head, Signature: light.Word}
-		forgedStrict.Reports = append(forgedStrict.Reports, witness.KeeperReport{Keeper: place, Report: report})
+	for place := range l.keepers {
+		report := keeping.Report{Term: head.Term, Head: head, Signature: light.Word}
+		forgedStrict.Reports = append(forgedStrict.Reports, keeping.KeeperReport{Keeper: place, Report: report})
 	}
-	strict := witness.Certificate{Head: head, Reports: l.reportsThat(func(r witness.Report) bool { return r.Head == head })}
+	strict := keeping.Certificate{Head: head, Reports: l.reportsThat(func(r keeping.Report) bool { return r.Head == head })}
 	if light.Acks, light.Reports = l.sortedAcksOf(head), strict.Reports; len(light.Acks) == len(l.machines) {
 		waived := light // by a peer if it has a waiver, and by itself
-		waived.Acks = slices.Concat(light.Acks[1:], l.waivers, []witness.SignedAck{witness.SignWaiver(l.signer, head.Term)})
-		return []witness.Certificate{light, strict, waived, forgedLight, forgedStrict}
+		waived.Acks = slices.Concat(light.Acks[1:], l.waivers, []keeping.SignedAck{keeping.SignWaiver(l.signer, head.Term)})
+		return []keeping.Certificate{light, strict, waived, forgedLight, forgedStrict}
 	}
-	return []witness.Certificate{strict, light, forgedLight, forgedStrict}
+	return []keeping.Certificate{strict, light, forgedLight, forgedStrict}
 }
 
 // press shows a log to a follower, deposits it, and tells that follower in every way that it counts.
@@ -267,9 +267,9 @@ func (l *forger) usurp(prev chain.Head, keepers []*world.Machine, voters ...int)
 	for _, to := range voters {
 		l.send(to, &pb.Message{Type: pb.MsgVote.Enum(), Term: &term, LogTerm: &term})
 	}
-	l.deposit(witness.ClaimOf(term), keepers)
-	return l.add(prev, term, witness.Mandate{
-		Votes:   append(slices.Clone(l.votes[term]), witness.SignVote(l.signer, term, 0, prev, chain.Head{})),
-		Reports: l.reportsThat(func(r witness.Report) bool { return r.Term == term }),
+	l.deposit(keeping.ClaimOf(term), keepers)
+	return l.add(prev, term, keeping.Mandate{
+		Votes:   append(slices.Clone(l.votes[term]), keeping.SignVote(l.signer, term, 0, prev, chain.Head{})),
+		Reports: l.reportsThat(func(r keeping.Report) bool { return r.Term == term }),
 	}.Entry())
 }

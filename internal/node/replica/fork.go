@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/node/chain"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // A liar can give two replicas different entries of one term, and deposit each chain with other keepers. At most one of the chains
@@ -24,7 +24,7 @@ var errFork = errors.New("it has other entries for the same term")
 type lie struct {
 	text  string
 	until time.Duration // the end of the alarm
-	rival chain.Head    // see [witness.Vote]
+	rival chain.Head    // see [keeping.Vote]
 }
 
 func (r *Replica) noteLie(from int, err error) {
@@ -52,7 +52,7 @@ func (r *Replica) depose(leader int, term uint64) {
 }
 
 // lookForRival finds out whether a keeper's note is for another chain of the log's last term.
-func (r *Replica) lookForRival(n witness.Note) {
+func (r *Replica) lookForRival(n keeping.Note) {
 	history := r.log.History()
 	conflicts := n.Term == history.Last().Term && history.Holds(n.Position) && !n.IsUnchained() && !r.log.has(n.Head)
 	if conflicts && n.Head != r.lie.rival && r.checker().CheckNote(n) == nil {

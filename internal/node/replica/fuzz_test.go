@@ -92,11 +92,11 @@ func TestNewLogIsAsDocumented(t *testing.T) {
 	}
 }
 
-// No message crashes a witness, or a replica that takes it for a witness's.
+// No message crashes a keeper, or a replica that takes it for a keeper's.
 func FuzzOutside(f *testing.F) {
 	g := newGroup(f, 1, 3)
 	g.Tap(func(e world.Event) {
-		if e.Kind == world.Sent && (e.Peer == g.witnesses[0].ID || e.Machine == g.witnesses[0].ID) {
+		if e.Kind == world.Sent && (e.Peer == g.keepers[0].ID || e.Machine == g.keepers[0].ID) {
 			f.Add(e.Body)
 		}
 	})
@@ -104,7 +104,7 @@ func FuzzOutside(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
-		for from, to := range map[*world.Machine]*world.Machine{g.machines[0]: g.witnesses[0], g.witnesses[0]: g.machines[0]} {
+		for from, to := range map[*world.Machine]*world.Machine{g.machines[0]: g.keepers[0], g.keepers[0]: g.machines[0]} {
 			to.Turn(func() { to.Program().(*notebook).Outside(from.ID, message) })
 		}
 		g.commit("b")

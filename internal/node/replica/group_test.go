@@ -24,22 +24,22 @@ var (
 	manifests   = map[int]*federation.Manifest{3: federations[3].Manifest, 5: federations[5].Manifest}
 )
 
-// newFederation has a parent and some towns. With up to three, each has as many witness offices as there are towns.
+// newFederation has a parent and some towns. With up to three, each has as many keeper offices as there are towns.
 func newFederation(towns, replicas int) *federationtest.Federation {
 	spec := federationtest.Flat(slices.Repeat([]int{40}, towns)...)
 	spec.Replicas = replicas
 	return federationtest.New(spec)
 }
 
-// A group is one office's replicas and witnesses in a simulated world. It checks
+// A group is one office's replicas and keepers in a simulated world. It checks
 // at every step what a replica promises its machine.
 type group struct {
 	*world.World
-	t         testing.TB
-	manifest  *federation.Manifest
-	office    int
-	machines  []*world.Machine
-	witnesses []*world.Machine
+	t        testing.TB
+	manifest *federation.Manifest
+	office   int
+	machines []*world.Machine
+	keepers  []*world.Machine
 
 	committed []replica.Entry   // as first applied anywhere
 	leaders   map[uint64]int    // by term
@@ -66,10 +66,10 @@ func newGroupIn(t testing.TB, seed uint64, f *federationtest.Federation) *group 
 	for i := range f.Manifest.Offices[0].Replicas {
 		g.machines = append(g.machines, g.add(f, federation.ReplicaID{Replica: i}))
 	}
-	for _, id := range f.Manifest.Witnesses(0) {
-		g.witnesses = append(g.witnesses, g.add(f, id))
+	for _, id := range f.Manifest.KeeperReplicas(0) {
+		g.keepers = append(g.keepers, g.add(f, id))
 	}
-	for _, m := range slices.Concat(g.witnesses, g.machines) {
+	for _, m := range slices.Concat(g.keepers, g.machines) {
 		m.Start()
 	}
 	return g
@@ -79,9 +79,9 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 	g.manifest = f.Manifest
 	m := g.Add(id, func(h host.Host, disk disklog.Disk) (world.Program, error) {
 		if id.Office != g.office {
-			h = witnessOnly{h}
+			h = keeperOnly{h}
 		}
-		h = amongKeepers{h, append(f.Manifest.WitnessOffices(g.office), g.office)}
+		h = amongKeepers{h, append(f.Manifest.KeeperOffices(g.office), g.office)}
 		if g.clockless {
 			h = withoutClock{h}
 		}
@@ -124,21 +124,21 @@ type withoutClock struct{ host.Host }
 
 func (withoutClock) Wall() time.Time { return time.UnixMilli(1) }
 
-// witnessOnly keeps a replica's own office from ever recovering. All it does is
+// keeperOnly keeps a replica's own office from ever recovering. All it does is
 // answer the group.
-type witnessOnly struct{ host.Host }
+type keeperOnly struct{ host.Host }
 
 // After drops the short timers, with which the replica would probe its peers without end.
-func (w witnessOnly) After(d time.Duration, fn func()) (stop func()) {
+func (w keeperOnly) After(d time.Duration, fn func()) (stop func()) {
 	if d <= 200*time.Millisecond {
 		return func() {}
 	}
 	return w.Host.After(d, fn)
 }
 
-func (w witnessOnly) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
+func (w keeperOnly) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 	const kindAsk = 1
-	if kind == host.KindCopy || kind == host.KindWitness && body[1] != kindAsk {
+	if kind == host.KindCopy || kind == host.KindKeeper && body[1] != kindAsk {
 		w.Host.Send(to, kind, body)
 	}
 }
@@ -153,7 +153,7 @@ type notebook struct {
 }
 
 func (n *notebook) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
-	if kind == host.KindWitness || kind == host.KindCopy {
+	if kind == host.KindKeeper || kind == host.KindCopy {
 		n.Outside(from, body)
 	} else {
 		n.Replica.Peer(from.Replica, body)
@@ -167,7 +167,7 @@ func (n *notebook) Flush() {
 }
 
 func (n *notebook) LinkDown(peer federation.ReplicaID) {
-	if n.WitnessDown(peer); peer.Office == n.group.office {
+	if n.KeeperDown(peer); peer.Office == n.group.office {
 		n.Replica.LinkDown(peer.Replica)
 	}
 }
@@ -205,7 +205,7 @@ func (g *group) expectKept(sealed []byte, readErr error) {
 	if readErr != nil || g.hasLiar { // a storm may have struck just this read
 		return
 	}
-	offices, majorities := slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), 0
+	offices, majorities := slices.Collect(slices.Chunk(g.keepers, len(g.machines))), 0
 	for _, office := range offices {
 		holders := slices.DeleteFunc(slices.Clone(office), func(m *world.Machine) bool { return !m.Disk.HasSynced(sealed) })
 		if 2*len(holders) > len(office) {

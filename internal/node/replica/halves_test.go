@@ -14,7 +14,7 @@ func eachHalf(t *testing.T, play func(t *testing.T, g *group, near, far []*world
 		for where, parentIsNear := range map[string]bool{"near": true, "far": false} {
 			t.Run(name+", the parent "+where, func(t *testing.T) {
 				g := newGroupIn(t, 1, newFederation(towns, 3))
-				near, far := g.witnesses[:len(g.witnesses)/2], g.witnesses[len(g.witnesses)/2:]
+				near, far := g.keepers[:len(g.keepers)/2], g.keepers[len(g.keepers)/2:]
 				if parentIsNear {
 					near, far = far, near
 				}
@@ -26,7 +26,7 @@ func eachHalf(t *testing.T, play func(t *testing.T, g *group, near, far []*world
 
 // suffices reports whether a half of the keepers is enough while a replica is missing. It takes two offices, with the parent.
 func (g *group) suffices(half []*world.Machine) bool {
-	return len(half) >= 6 && slices.Contains(half, g.witnesses[len(g.witnesses)-1])
+	return len(half) >= 6 && slices.Contains(half, g.keepers[len(g.keepers)-1])
 }
 
 // commitThrough commits an entry while a replica is missing, and g.Drop lets only one half of the keepers hear
@@ -67,7 +67,7 @@ func TestEntryOutlivesTheRestoreOfItsOnlyKeeperOffice(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
 	g.Run(time.Second)
-	restore, mend := backUp(slices.Concat(g.machines[1:2], g.witnesses)...), g.cutOff(2, 0, 1)
+	restore, mend := backUp(slices.Concat(g.machines[1:2], g.keepers)...), g.cutOff(2, 0, 1)
 	g.commit("saved")
 	back := g.machines[0].Isolate()
 	restore()
@@ -82,7 +82,7 @@ func TestEntryOutlivesTheRestoreOfItsOnlyKeeperOffice(t *testing.T) {
 func TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
-	g.sever(g.machines[:1], g.witnesses)
+	g.sever(g.machines[:1], g.keepers)
 	cutPower(g.machines...)
 	start(g.machines...)
 	g.expectService(5 * time.Second)
@@ -95,7 +95,7 @@ func TestOneSoundKeeperStopsACandidateThatLacksAnEntry(t *testing.T) {
 	g, deliver, mend := lateNote(t, 3*time.Second)
 	g.Run(time.Second)
 	var numbered [3][]*world.Machine
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		numbered[m.ID.Replica] = append(numbered[m.ID.Replica], m)
 	}
 	rewind := backUp(numbered[1]...)

@@ -7,7 +7,7 @@ import (
 
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -15,9 +15,9 @@ import (
 // A leader that reaches its peers and no other office can do no work, and its heartbeats would keep
 // them from electing another. So its messages say what it lacks. Its peers then try to reach that,
 // and say whether they do. It hands over only to one that does: while the whole office is cut off,
-// nobody could do better. A candidate that waits for its witnesses does the same.
+// nobody could do better. A candidate that waits for its keepers does the same.
 
-// Relays are what a leader needs in other offices, besides its witnesses.
+// Relays are what a leader needs in other offices, besides its keepers.
 type Relays interface {
 	// Silent reports whether they have all left this replica without an answer for long.
 	Silent() bool
@@ -27,9 +27,9 @@ type Relays interface {
 
 // What a replica may lack or reach, as members of a set.
 const (
-	needWitnesses = iota
+	needKeepers = iota
 	needRelays
-	needDepth // as many witnesses as an office needs that lacks a replica
+	needDepth // as many keepers as an office needs that lacks a replica
 	needLinks // for its entries, which only a successor can try
 )
 
@@ -53,14 +53,14 @@ func (r *Replica) LineIsBusy() { r.handover.busyUntil = r.host.Now() + timing.Bu
 // It reports whether the replica has handed over.
 func (r *Replica) considerHandover() bool {
 	h, now, d := &r.handover, r.host.Now(), r.depthNow()
-	short := !r.written(r.answersWithin(timing.WitnessSilence), d)
-	h.lacks = smallset.Set(0).With(needWitnesses, short).With(needDepth, short && d == witness.Deep).
+	short := !r.written(r.answersWithin(timing.KeeperSilence), d)
+	h.lacks = smallset.Set(0).With(needKeepers, short).With(needDepth, short && d == keeping.Deep).
 		With(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
 		h.lacks = 0
 	}
 	h.lacks = h.lacks.With(needLinks, r.entriesCannotLeave())
-	needs, successor := h.lacks.With(needLinks, false).With(needWitnesses, true).With(needDepth, d == witness.Deep), NoLeader
+	needs, successor := h.lacks.With(needLinks, false).With(needKeepers, true).With(needDepth, d == keeping.Deep), NoLeader
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
@@ -121,8 +121,8 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 		}
 	}
 	h.triedAt = now
-	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.WitnessSilence }
-	h.reaches = smallset.Set(0).With(needWitnesses, r.written(heard, witness.Shallow)).With(needDepth, r.written(heard, witness.Deep)).
+	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.KeeperSilence }
+	h.reaches = smallset.Set(0).With(needKeepers, r.written(heard, keeping.Shallow)).With(needDepth, r.written(heard, keeping.Deep)).
 		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
 	for _, s := range r.panel.panelists {
 		r.ask(s)

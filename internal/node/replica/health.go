@@ -8,12 +8,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 )
 
 const (
-	// overdue is how long a witness may owe an answer before it counts as out of reach.
+	// overdue is how long a keeper may owe an answer before it counts as out of reach.
 	overdue = 3 * time.Second
 	// farBehind is how long a follower may take to apply what its leader has.
 	farBehind = 5 * time.Second
@@ -48,16 +48,16 @@ func (r *Replica) waitsFor() string {
 		return replacedText
 	case r.proofs.writing && r.host.Now()-r.proofs.beganAt > farBehind:
 		return "stalled: a write to data/" + disklog.ProofFile + " hangs, and receipts wait for it. Check the disk"
-	case r.role().leader == NoLeader && r.lacksWitnessed():
+	case r.role().leader == NoLeader && r.lacksKept():
 		return fmt.Sprintf("behind: the office's keepers know of entry %d, and this replica hears no leader that has it. "+
 			"Start the other replicas, or mend the network to them", r.panel.horizon.Floor.Index)
 	case r.status.Ready && !r.status.Retired && r.isBeingSetUp():
-	case r.lacksWitnesses() && r.heldUp() && !r.written(r.inReach, witness.Shallow) && r.depthNow() == witness.Shallow:
-		return "stalled: " + r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them" + r.orderAdvice()
-	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(witness.Shallow) && r.depthNow() == witness.Shallow:
-		return "stalled: " + r.describeWitnesses() + r.orderAdvice()
-	case r.lacksWitnesses() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
-		return "stalled: a replica is missing, and " + r.describeWitnesses() +
+	case r.lacksKeepers() && r.heldUp() && !r.written(r.inReach, keeping.Shallow) && r.depthNow() == keeping.Shallow:
+		return "stalled: " + r.describeKeepers() + ". Have those offices start their replicas, or mend the network to them" + r.orderAdvice()
+	case r.role().leader == NoLeader && r.needsReading() && !r.canRead(keeping.Shallow) && r.depthNow() == keeping.Shallow:
+		return "stalled: " + r.describeKeepers() + r.orderAdvice()
+	case r.lacksKeepers() && r.heldUp(), r.role().leader == NoLeader && r.needsReading() && !r.canRead(r.depthNow()):
+		return "stalled: a replica is missing, and " + r.describeKeepers() +
 			". Bring back either; the replica may start on an empty data folder"
 	case r.describeAwaitedDisk() != "":
 		return r.describeAwaitedDisk()
@@ -86,7 +86,7 @@ func (r *Replica) hasNotBegunTerm() bool {
 func (r *Replica) needsReading() bool {
 	unreadable := !r.rule().IsRead(r.panel.those(r.inReach), r.depthNow())
 	if r.isClaiming() {
-		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.basis == witness.Fence && unreadable
+		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.basis == keeping.Fence && unreadable
 	}
 	return r.election.tries > politeTries && !r.isSure(r.id.Replica) || r.appliedTerm < r.sureFrom && unreadable
 }
@@ -95,7 +95,7 @@ func (r *Replica) isBeingSetUp() bool {
 	return r.early && r.applied == 0 && !r.hasOpened(r.host.Wall())
 }
 
-// elect returns the candidate that has a majority's votes and waits for witnesses, or NoLeader.
+// elect returns the candidate that has a majority's votes and waits for keepers, or NoLeader.
 func (r *Replica) elect() int {
 	if r.isClaiming() {
 		return r.id.Replica
@@ -106,7 +106,7 @@ func (r *Replica) elect() int {
 	return NoLeader
 }
 
-// heldUp reports whether the office's leader, or the one that it would elect, waits for witnesses.
+// heldUp reports whether the office's leader, or the one that it would elect, waits for keepers.
 func (r *Replica) heldUp() bool {
 	switch now := r.role(); now.leader {
 	case NoLeader:
@@ -114,14 +114,14 @@ func (r *Replica) heldUp() bool {
 	case r.id.Replica:
 		return true
 	default:
-		return r.peers[now.leader].lacks.Has(needWitnesses)
+		return r.peers[now.leader].lacks.Has(needKeepers)
 	}
 }
 
-// Check has a leader call its witnesses, so that even an idle office's status shows whether they are there.
+// Check has a leader call its keepers, so that even an idle office's status shows whether they are there.
 func (r *Replica) Check() {
 	if r.status.Leading {
-		r.guard(func() { r.callWitnesses(timing.PeerDoubt) })
+		r.guard(func() { r.callKeepers(timing.PeerDoubt) })
 	}
 }
 
@@ -140,8 +140,8 @@ func (r *Replica) alarmText() string {
 			"It lies, or most of the office's clocks are fast. Switch it off, and check the clocks", r.earlyEntry.from)
 	}
 	waitsToLead := r.status.Ready && r.isBeingSetUp() && r.isClaiming() && now-r.consent.claimedAt >= overdue
-	if (r.status.Leading || waitsToLead) && r.lacksWitnesses() {
-		return r.withOtherReleases(r.describeWitnesses() + ". Have those offices start their replicas, or mend the network to them. " +
+	if (r.status.Leading || waitsToLead) && r.lacksKeepers() {
+		return r.withOtherReleases(r.describeKeepers() + ". Have those offices start their replicas, or mend the network to them. " +
 			"Until then this office can save nothing")
 	}
 	if r.proofs.damaged {
@@ -163,14 +163,14 @@ func (r *Replica) isRunning(s *panelist) bool {
 	return s.answered && r.answersWithin(overdue)(s) || r.hasAnsweredLately(s)
 }
 
-func (r *Replica) lacksWitnesses() bool { return !r.written(r.inReach, r.depthNow()) }
+func (r *Replica) lacksKeepers() bool { return !r.written(r.inReach, r.depthNow()) }
 
 // lineIsFull reports whether keepers' answers may be waiting behind a long message. If a late keeper still answers, the thin line is its own.
 func (r *Replica) lineIsFull() bool {
 	return r.host.Now() < r.handover.busyUntil && r.panel.those(r.isLate)&r.panel.those(r.isRunning) == 0
 }
 
-func (r *Replica) describeWitnesses() string {
+func (r *Replica) describeKeepers() string {
 	var silent, blank, full, slow, back []string
 	out, lost := r.log.lists.LeftOut().InEither, r.blankKeepers()
 	for _, s := range r.panel.panelists {
@@ -183,7 +183,7 @@ func (r *Replica) describeWitnesses() string {
 			slow = append(slow, office)
 		case !r.inReach(s):
 			silent = append(silent, office)
-		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Witnesses.Has(s.place)):
+		case r.hasAnsweredLately(s) && (out.Offices.Has(s.office) || out.Keepers.Has(s.place)):
 			back = append(back, office)
 		}
 	}
@@ -236,12 +236,12 @@ func (r *Replica) recoveryWaitsFor() string {
 		return r.describeLoss(r.log.History().Last())
 	case rec.stopped != "":
 		return rec.stopped
-	case len(missing) == 0 && (!r.needsWitnesses() || r.hasReadWitnesses()):
+	case len(missing) == 0 && (!r.needsKeepers() || r.hasReadKeepers()):
 		return "waiting for its peers to answer again"
-	case len(r.peers)-len(missing) < r.majority() || r.hasReadWitnesses():
+	case len(r.peers)-len(missing) < r.majority() || r.hasReadKeepers():
 		return fmt.Sprintf("waiting for an answer from replicas %v", missing)
 	case len(missing) > 0:
-		return fmt.Sprintf("waiting for an answer from replicas %v, or from more keepers: %s", missing, r.describeWitnesses())
+		return fmt.Sprintf("waiting for an answer from replicas %v, or from more keepers: %s", missing, r.describeKeepers())
 	}
-	return "waiting to hear that its disk is not old: " + r.describeWitnesses() + r.orderAdvice()
+	return "waiting to hear that its disk is not old: " + r.describeKeepers() + r.orderAdvice()
 }

@@ -26,11 +26,11 @@ func (g *group) expectStallUntil(reason string, cure func()) {
 func TestOnlyKeeperOfficeWhoseReplicasFailInTurnStallsUntilOneIsReplaced(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
-	cutPower(g.witnesses[0])
+	cutPower(g.keepers[0])
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[1])
-	start(g.witnesses[0])
-	g.expectStallUntil("only 2 of the office's 3 keepers", func() { wipe(g.witnesses[1]) })
+	cutPower(g.keepers[1])
+	start(g.keepers[0])
+	g.expectStallUntil("only 2 of the office's 3 keepers", func() { wipe(g.keepers[1]) })
 }
 
 func TestKeeperOfficesThatFailInTurnStallUntilTheSecondIsRebuilt(t *testing.T) {
@@ -39,21 +39,21 @@ func TestKeeperOfficesThatFailInTurnStallUntilTheSecondIsRebuilt(t *testing.T) {
 		if g.commit("a"); lacksReplica {
 			cutPower(g.machines[2])
 		}
-		cutPower(g.witnesses[:3]...)
+		cutPower(g.keepers[:3]...)
 		g.keepBusy(10 * time.Second)
-		cutPower(g.witnesses[3:6]...)
-		start(g.witnesses[:3]...)
-		g.expectStallUntil("were left out while they were away", func() { wipe(g.witnesses[3:6]...) })
+		cutPower(g.keepers[3:6]...)
+		start(g.keepers[:3]...)
+		g.expectStallUntil("were left out while they were away", func() { wipe(g.keepers[3:6]...) })
 	}
 }
 
 func TestKeeperThatIsBackReplacesTheLastByNoOrder(t *testing.T) {
 	g := newGroupWithOneKeeperLeft(t)
-	cutPower(g.witnesses[3:]...)
-	start(g.witnesses[:3]...)
+	cutPower(g.keepers[3:]...)
+	start(g.keepers[:3]...)
 	g.Run(2 * time.Second)
-	if _, err := g.order(g.witnesses[3], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
+	if _, err := g.order(g.keepers[3], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
 		t.Fatalf("the order ends with %v", err)
 	}
-	g.expectStallUntil("have it rebuilt", func() { wipe(g.witnesses[3:]...) })
+	g.expectStallUntil("have it rebuilt", func() { wipe(g.keepers[3:]...) })
 }

@@ -65,7 +65,7 @@ func TestRestoreToAnyStepOfAShrinkingList(t *testing.T) {
 				emptied = append(emptied, keeper)
 			}
 		}
-		start(g.witnesses...)
+		start(g.keepers...)
 		world.Pick(g.World, strikes)()
 		g.keepBusy(5 * time.Second)
 		mend()

@@ -9,7 +9,7 @@ func (r *Replica) LeftOut() (names []string) {
 		}
 	}
 	for _, s := range r.panel.panelists {
-		if out.InEither.Witnesses.Has(s.place) {
+		if out.InEither.Keepers.Has(s.place) {
 			names = append(names, m.ReplicaName(s.id))
 		}
 	}

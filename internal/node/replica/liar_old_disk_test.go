@@ -13,7 +13,7 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/host"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // Replica 0 lies, and one of its peers is restored. journal/liar-beside-an-old-disk.md says why the marked tests cannot pass.
@@ -42,16 +42,16 @@ func (l *forger) saveWithAll(prev chain.Head, near []*world.Machine) {
 // An office that lacks a replica saves an entry at its parent and one more of four keepers. The liar has only left that replica out.
 func TestLiarForksNothingBetweenTheHalvesOfFourKeepers(t *testing.T) {
 	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
-	l := newForger(t, 1, fourWitnessOffices)
-	l.saveWithAll(l.hideAnEntry(l.witnesses[6:]), l.witnesses[:6])
+	l := newForger(t, 1, fourKeeperOffices)
+	l.saveWithAll(l.hideAnEntry(l.keepers[6:]), l.keepers[:6])
 }
 
 // This is that run without a liar, and without the first entry. So a rule that stops the fork stops this office too.
 func TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
 	g.Run(time.Second)
-	cutPower(slices.Concat(g.witnesses[6:], g.machines[2:])...)
+	cutPower(slices.Concat(g.keepers[6:], g.machines[2:])...)
 	g.machines[2].Start()
 	g.Run(200 * time.Millisecond)
 	g.commit("in its place")
@@ -63,10 +63,10 @@ func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 		for _, isElected := range []bool{false, true} {
 			t.Run(fmt.Sprint(keepers, " keepers, in a new term: ", isElected), func(t *testing.T) {
 				l := newForger(t, 1, newFederation(keepers, 3))
-				end := l.hideAnEntry(l.witnesses[3*near:])
-				takers := l.witnesses[:3*near]
+				end := l.hideAnEntry(l.keepers[3*near:])
+				takers := l.keepers[:3*near]
 				if isElected { // after that the far keepers may come back, since a later term replaces what they have
-					end, takers = l.usurp(end, takers, 1, 2), l.witnesses
+					end, takers = l.usurp(end, takers, 1, 2), l.keepers
 					l.sever(l.machines[1:], takers)
 					start(takers[3*near:]...)
 				}
@@ -79,13 +79,13 @@ func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[3:]...)
+	cutPower(g.keepers[3:]...)
 	g.propose(0, "b")
-	if done, err := g.order(g.witnesses[3], g.machines[0]); done || err != nil {
+	if done, err := g.order(g.keepers[3], g.machines[0]); done || err != nil {
 		t.Fatalf("the order has had an effect at the leader alone; error: %v", err)
 	}
 	g.expectStall("referendum leave-out", 0)
-	g.leaveOut(g.witnesses[3], g.machines[:2]...)
+	g.leaveOut(g.keepers[3], g.machines[:2]...)
 	g.expectService(time.Second)
 }
 
@@ -93,10 +93,10 @@ func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 func TestLostWaiverStallsNoOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[3:]...)
+	cutPower(g.keepers[3:]...)
 	g.propose(0, "b")
 	g.Drop = isWaiver
-	if done, err := g.order(g.witnesses[3], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[3], g.machines...); done || err != nil {
 		t.Fatalf("the order has had an effect without a waiver; error: %v", err)
 	}
 	g.Drop = nil
@@ -113,16 +113,16 @@ func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) 
 	for _, hasParent := range []bool{true, false} {
 		g := newGroupIn(t, 1, sixKeepers)
 		g.commit("a")
-		cutPower(g.witnesses[:6]...)
+		cutPower(g.keepers[:6]...)
 		if g.keepBusy(5 * time.Second); hasParent {
-			cutPower(g.witnesses[6:12]...)
+			cutPower(g.keepers[6:12]...)
 			g.expectService(0)
 			continue
 		}
-		cutPower(g.witnesses[12:]...)
+		cutPower(g.keepers[12:]...)
 		g.propose(0, "b")
 		g.expectStall("referendum leave-out", 0)
-		g.leaveOut(g.witnesses[12], g.machines...)
+		g.leaveOut(g.keepers[12], g.machines...)
 		g.expectService(time.Second)
 	}
 }
@@ -131,20 +131,20 @@ func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) 
 func TestLiarForksNothingUnderAnOrder(t *testing.T) {
 	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
 	l := newForger(t, 1, federations[3])
-	end := l.hideAnEntry(l.witnesses[3:])
-	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.witnesses[3].ID.Office, l.node(1).Occasion()) })
+	end := l.hideAnEntry(l.keepers[3:])
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[3].ID.Office, l.node(1).Occasion()) })
 	l.Run(answerTime)
-	l.saveWithAll(end, l.witnesses[:3])
+	l.saveWithAll(end, l.keepers[:3])
 }
 
 // splitTwoKeepers leaves replica 1 and the first keeper with one entry, and replica 2 and the second keeper with another. The liar then
 // fails, and the others restart. Unless restored is 0, that follower has first applied the other one's entry, and been put back to before it.
 func splitTwoKeepers(t *testing.T, restored int) {
-	l := newForger(t, 1, twoWitnessOffices)
+	l := newForger(t, 1, twoKeeperOffices)
 	rewind, base := backUp(l.machines[restored]), l.turn()
 	dataOf := func(follower int) string { return fmt.Sprint("of replica ", follower) }
 	give := func(follower, whose int, more ...string) {
-		l.press(l.write(l.write(base, dataOf(whose)), more...), follower, l.witnesses[3*whose-3:3*whose])
+		l.press(l.write(l.write(base, dataOf(whose)), more...), follower, l.keepers[3*whose-3:3*whose])
 	}
 	second := cmp.Or(restored, 1)
 	first := 3 - second
@@ -183,7 +183,7 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 		l.liarHidesEntries = true
 		l.turn()
 		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
-			l.sever(l.machines[1:], l.witnesses)
+			l.sever(l.machines[1:], l.keepers)
 		}
 		for n := range 5 {
 			restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
@@ -199,7 +199,7 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 
 func (l *forger) isLastCounted(h chain.Head) bool {
 	last := l.committed[len(l.committed)-1]
-	isOwn := witness.IsOwnEntry(l.links[h].data)
+	isOwn := keeping.IsOwnEntry(l.links[h].data)
 	return h.Index == last.Index && h.Term == last.Term && (isOwn || string(l.links[h].data) == string(last.Data))
 }
 
@@ -207,7 +207,7 @@ func (l *forger) isLastCounted(h chain.Head) bool {
 func (l *forger) lieBehind(end chain.Head, data string, peers []int) {
 	var keepers []*world.Machine
 	share := world.Pick(l.World, []float64{0.3, 0.6, 1})
-	for office := range slices.Chunk(l.witnesses, 3) {
+	for office := range slices.Chunk(l.keepers, 3) {
 		if l.Chance(share) {
 			keepers = append(keepers, office[l.Rand.IntN(4)/3:]...)
 		}
@@ -216,7 +216,7 @@ func (l *forger) lieBehind(end chain.Head, data string, peers []int) {
 		end = l.usurp(end, keepers, peers...)
 	}
 	if l.Chance(0.2) {
-		out := smallset.Set(l.Rand.IntN(1<<(len(l.witnesses)/3) - 1))
+		out := smallset.Set(l.Rand.IntN(1<<(len(l.keepers)/3) - 1))
 		end = l.leaveOut(end, out, end)
 		l.show(end, peers...)
 		l.press(end, peers[0], keepers)

@@ -2,30 +2,30 @@ package replica
 
 import (
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 )
 
-// settleLists has a leader propose the next [witness.List], if one is due.
+// settleLists has a leader propose the next [keeping.List], if one is due.
 func (r *Replica) settleLists() {
 	t := &r.consent
-	lastHasCounted := r.appliedTerm == t.term && t.witnessedIndex >= r.log.lists.Last().Index
+	lastHasCounted := r.appliedTerm == t.term && t.keptIndex >= r.log.lists.Last().Index
 	if !lastHasCounted || r.needsNoList() {
 		return
 	}
-	next, step := r.panel.members.NextList(r.log.lists, witness.Attendance{
+	next, step := r.panel.members.NextList(r.log.lists, keeping.Attendance{
 		Answered:         r.panel.those(r.holdsClaim),
 		Current:          r.panel.those(r.isUpToDate),
-		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutWitness))),
+		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutKeeper))),
 		PresentForOffice: r.panel.those(r.keepsItsOfficeListed),
 		Ordered:          r.orders.offices,
 	})
-	if step == witness.KeepList {
+	if step == keeping.KeepList {
 		return
 	}
 	// The rest must have shown that they are there, or the list could leave out one that the office needs.
-	if step == witness.ChangeList && !r.rule().CanWriteList(next, r.panel.those(r.hasJustAnswered), r.depthNow()) {
-		r.callWitnesses(timing.Heartbeat)
+	if step == keeping.ChangeList && !r.rule().CanWriteList(next, r.panel.those(r.hasJustAnswered), r.depthNow()) {
+		r.callKeepers(timing.Heartbeat)
 		return
 	}
 	if err := r.node.Propose(next.Entry(r.certified.Certificate)); err == nil {
@@ -34,12 +34,12 @@ func (r *Replica) settleLists() {
 	}
 }
 
-// needsNoList is a quick test for the usual state: the first list is written, nobody is left out, and no witness is late.
+// needsNoList is a quick test for the usual state: the first list is written, nobody is left out, and no keeper is late.
 func (r *Replica) needsNoList() bool {
-	if !r.log.lists.FirstHasCounted() || r.log.lists.LeftOut().InEither != (witness.Absence{}) {
+	if !r.log.lists.FirstHasCounted() || r.log.lists.LeftOut().InEither != (keeping.Absence{}) {
 		return false
 	}
-	punctual := r.panel.those(r.answersWithin(min(timing.LeaveOutWitness, timing.LeaveOutOffice)))
+	punctual := r.panel.those(r.answersWithin(min(timing.LeaveOutKeeper, timing.LeaveOutOffice)))
 	return punctual&^r.panel.those(r.isLate) == r.panel.all()
 }
 
@@ -48,7 +48,7 @@ func (r *Replica) keepsItsOfficeListed(s *panelist) bool {
 	return r.answersWithin(r.patience(timing.LeaveOutOffice))(s) && (!r.isLate(s) || !r.orders.offices.Has(s.office))
 }
 
-// silentKeepers returns the witnesses that have owed an answer for so long that their office may be spared.
+// silentKeepers returns the keepers that have owed an answer for so long that their office may be spared.
 func (r *Replica) silentKeepers() smallset.Set {
 	return r.panel.all() &^ r.panel.those(r.answersWithin(r.patience(timing.LeaveOutOffice)))
 }

@@ -7,7 +7,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -17,8 +17,8 @@ type diskLog struct {
 	*disklog.Log
 	keys    chain.Keys
 	hashes  []sig.Digest // of the chain up to the entry with index i, at i-1
-	lists   witness.Lists
-	leaders witness.Leaders
+	lists   keeping.Lists
+	leaders keeping.Leaders
 	tenures tenures           // as last written
 	preview func(data []byte) // may be nil
 }
@@ -37,8 +37,8 @@ func (l *diskLog) NoteEntry(at disklog.Position, data []byte, link *disklog.Link
 }
 
 // view returns the log as the rule sees it. It is good until the log changes.
-func (l *diskLog) view() witness.Log {
-	return witness.Log{End: l.History().Last(), Head: l.head, Lists: l.lists, Leaders: l.leaders}
+func (l *diskLog) view() keeping.Log {
+	return keeping.Log{End: l.History().Last(), Head: l.head, Lists: l.lists, Leaders: l.leaders}
 }
 
 // head returns the head of one of the log's entries, or the zero head if it has none at that index.

@@ -18,7 +18,7 @@ import (
 // then fail. The office and all keepers that had run on are restored, and those that failed first start on their own disks.
 func (g *group) offerBehindAPowerCut(failing, returning []*world.Machine) (hasCounted bool) {
 	cutPower(failing...)
-	restored := slices.DeleteFunc(slices.Concat(g.machines, g.witnesses), func(m *world.Machine) bool {
+	restored := slices.DeleteFunc(slices.Concat(g.machines, g.keepers), func(m *world.Machine) bool {
 		return slices.Contains(failing, m) || slices.Contains(returning, m)
 	})
 	restore := backUp(restored...)
@@ -35,21 +35,21 @@ func (g *group) offerBehindAPowerCut(failing, returning []*world.Machine) (hasCo
 func TestNoEntryRestsOnAKeeperOfficeThatAStartSkips(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.keepBusy(10 * time.Second)
 	g.Run(15 * time.Second)
-	g.offerBehindAPowerCut(g.witnesses[3:6], g.witnesses[:3])
+	g.offerBehindAPowerCut(g.keepers[3:6], g.keepers[:3])
 	g.expectRebuild(10 * time.Second)
 }
 
 // With four keepers the followers check no reports on the light path, so only the leader sees to that.
 func TestNoEntryRestsOnAKeeperOfficeOfFourThatAStartSkips(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:6]...)
+	cutPower(g.keepers[:6]...)
 	g.keepBusy(10 * time.Second)
 	g.Run(15 * time.Second)
-	g.offerBehindAPowerCut(g.witnesses[6:9], g.witnesses[:6])
+	g.offerBehindAPowerCut(g.keepers[6:9], g.keepers[:6])
 	g.expectRebuild(10 * time.Second)
 }
 
@@ -57,21 +57,21 @@ func TestNoEntryRestsOnAKeeperOfficeOfFourThatAStartSkips(t *testing.T) {
 func TestNoEntryRestsOnAKeeperThatAStartSkips(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
-	cutPower(g.witnesses[0])
+	cutPower(g.keepers[0])
 	g.keepBusy(5 * time.Second)
-	g.offerBehindAPowerCut(g.witnesses[1:2], g.witnesses[:1])
+	g.offerBehindAPowerCut(g.keepers[1:2], g.keepers[:1])
 	g.expectRebuild(10 * time.Second)
 }
 
 // The last keeper is only cut off, and runs on. All that it sees is what it sees of a power cut at the office.
 func TestNoEntryRestsOnAKeeperInPlaceOfTheLast(t *testing.T) {
 	g := newGroupWithOneKeeperLeft(t)
-	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
-	start(g.witnesses[:3]...)
+	restore, mend := backUp(g.machines...), g.sever(g.machines, g.keepers[3:])
+	start(g.keepers[:3]...)
 	g.propose(0, "offered")
 	g.Run(2 * time.Second)
-	_, _ = g.order(g.witnesses[3], g.machines...)
-	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	_, _ = g.order(g.keepers[3], g.machines...)
+	cutPower(slices.Concat(g.machines, g.keepers[:3])...)
 	mend()
 	restore()
 	g.expectRebuild(10 * time.Second)
@@ -82,7 +82,7 @@ func TestStartWaitsForADarkKeeperThatWasNeverLeftOut(t *testing.T) {
 	for _, isOffice := range []bool{true, false} {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
-		k := g.witnesses
+		k := g.keepers
 		failing, dark := k[3:6], k[:3]
 		if !isOffice {
 			failing, dark = []*world.Machine{k[1], k[4], k[7]}, []*world.Machine{k[0], k[3], k[6]}
@@ -103,7 +103,7 @@ func TestStartWaitsForADarkKeeperThoughTheOthersRanOn(t *testing.T) {
 			g := newGroupIn(t, 1, f)
 			g.commit("a")
 			g.Run(15 * time.Second)
-			dark, others := g.witnesses[:3], g.witnesses[3:]
+			dark, others := g.keepers[:3], g.keepers[3:]
 			restore, mend := backUp(g.machines...), g.sever(g.machines, others)
 			for office := range slices.Chunk(others[3:], 3) { // one is left out without an order
 				_, _ = g.order(office[0], g.machines...)
@@ -123,7 +123,7 @@ func TestStartWaitsForADarkKeeperThoughTheOthersRanOn(t *testing.T) {
 // Behind that power cut the officials may have given up the second keeper, and the first come back to hold an entry.
 func stopBesideADeadKeeper(t *testing.T, hidesAnOrder bool) (_ *group, stopped []*world.Machine) {
 	g := newGroup(t, 1, 3)
-	dead, givenUp, restored := g.witnesses[:3], g.witnesses[3:6], slices.Concat(g.machines, g.witnesses[6:])
+	dead, givenUp, restored := g.keepers[:3], g.keepers[3:6], slices.Concat(g.machines, g.keepers[6:])
 	g.commit("a")
 	cutPower(dead...)
 	g.keepBusy(5 * time.Second)
@@ -179,7 +179,7 @@ var lastCopies = []lastCopy{
 
 func (g *group) keepersIn(offices ...int) (machines []*world.Machine) {
 	for _, office := range offices {
-		machines = append(machines, g.witnesses[3*office:][:3]...)
+		machines = append(machines, g.keepers[3*office:][:3]...)
 	}
 	return machines
 }
@@ -205,7 +205,7 @@ func (c lastCopy) play(t *testing.T, saves bool) (_ *group, restoreOffice, resto
 		}
 		g.commit("saved")
 	}
-	for _, m := range slices.Concat(g.machines, g.witnesses) {
+	for _, m := range slices.Concat(g.machines, g.keepers) {
 		m.Kill() // a backup has what is not synced too, and a power cut may spare all of that
 	}
 	mend()
@@ -259,10 +259,10 @@ func TestStartWaitsForAWholeKeeperOfficeThoughMajoritiesRanOn(t *testing.T) {
 	g.commit("a")
 	g.Run(15 * time.Second)
 	ofEach := func(i int) []*world.Machine {
-		return []*world.Machine{g.witnesses[i], g.witnesses[3+i], g.witnesses[6+i]}
+		return []*world.Machine{g.keepers[i], g.keepers[3+i], g.keepers[6+i]}
 	}
 	old, restore := g.machines, backUp(ofEach(1)...)
-	mend := g.sever(old, g.witnesses)
+	mend := g.sever(old, g.keepers)
 	cutPower(ofEach(0)...)
 	g.machines = g.Replace(old)
 	g.sever(old, g.machines)
@@ -281,9 +281,9 @@ func TestStartWaitsForAWholeKeeperOfficeThoughMajoritiesRanOn(t *testing.T) {
 // Every office has two clocks left, which differ by the same in both runs. To go by the later would close one of those votes early.
 func TestTimeGoesByTheEarlierClockWhereNoOfficeCanTellWhichIsRight(t *testing.T) {
 	for _, skews := range [][2]time.Duration{{30 * time.Second, 0}, {0, -30 * time.Second}} {
-		g := newGroupIn(t, 1, twoWitnessOffices)
+		g := newGroupIn(t, 1, twoKeeperOffices)
 		g.commit("a")
-		for office := range slices.Chunk(slices.Concat(g.machines, g.witnesses), 3) {
+		for office := range slices.Chunk(slices.Concat(g.machines, g.keepers), 3) {
 			office[0].Skew, office[1].Skew = skews[0], skews[1]
 			office[2].Kill()
 		}

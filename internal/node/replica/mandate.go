@@ -4,7 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -13,12 +13,12 @@ import (
 func (r *Replica) takeVote(from int, m *pb.Message) bool {
 	t := &r.consent
 	if from == r.id.Replica {
-		t.signedVotes = append(t.signedVotes, witness.SignVote(r.signer, t.term, from, r.log.end(), r.lie.rival))
+		t.signedVotes = append(t.signedVotes, keeping.SignVote(r.signer, t.term, from, r.log.end(), r.lie.rival))
 		return true
 	}
 	in := wire.NewReader(m.GetContext())
 	in.Fill(make([]byte, len(sig.Signature{}))) // that of the acknowledgement
-	vote := witness.ReadVote(in)
+	vote := keeping.ReadVote(in)
 	if in.Done() != nil || vote.Replica != from || r.checker().CheckVote(vote, t.term, r.id.Replica) != nil {
 		return false
 	}
@@ -33,8 +33,8 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
 	reporters := r.panel.those(func(s *panelist) bool { return s.report.Term == t.term })
-	mandateOf := func(keepers smallset.Set) witness.Mandate {
-		return witness.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers), Waiver: r.waiver()}
+	mandateOf := func(keepers smallset.Set) keeping.Mandate {
+		return keeping.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers), Waiver: r.waiver()}
 	}
 	needed, ok := r.fewestReports(reporters, func(keepers smallset.Set) bool { return r.judge().Suffices(mandateOf(keepers), log, t.term) })
 	if !ok {

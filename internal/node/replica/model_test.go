@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
-// This file searches every state of a small model of recovery.go and Raft, in which the package witness takes each decision.
+// This file searches every state of a small model of recovery.go and Raft, in which the package keeping takes each decision.
 // An office of three has two or three keepers, each of which stands for sound offices. Votes and acknowledgements
 // outlive the process that gave them. There are no twins and no liars.
 
@@ -42,8 +42,8 @@ func (p modelPanel) offices(keepers uint8) (offices smallset.Set) {
 	return offices
 }
 
-func (p modelPanel) rule() witness.Rule {
-	rule := witness.Rule{LeftOut: witness.LeftOut{HasList: true}}
+func (p modelPanel) rule() keeping.Rule {
+	rule := keeping.Rule{LeftOut: keeping.LeftOut{HasList: true}}
 	for office := range p.offices(p.everybody()).Len() {
 		rule.Panel = append(rule.Panel, 1<<office)
 	}
@@ -91,11 +91,11 @@ type modelRole struct {
 	acked             [3]int8 // by follower
 }
 
-type modelWitness struct{ claim, reached, fence int8 }
+type modelKeeper struct{ claim, reached, fence int8 }
 
 type modelState struct {
 	r        [3]modelReplica
-	w        [3]modelWitness
+	w        [3]modelKeeper
 	counted  modelLog
 	restarts int8
 	lost     bool // a replica leads, or is ready, without an entry that has counted
@@ -104,7 +104,7 @@ type modelState struct {
 // A search says which faults there are, and which rule is taken out.
 type search struct {
 	panel    modelPanel
-	rule     witness.Rule
+	rule     keeping.Rule
 	restores bool
 	without  string
 	visit    func(modelState)
@@ -139,8 +139,8 @@ func searchModel(t *testing.T, panel modelPanel, more ...search) {
 // run returns the shortest way to a loss, if there is one.
 func (s *search) run() (states int, way []string) {
 	log := modelLog{}.add(1)
-	follower, keeper := modelReplica{log: log, term: 1, up: true}, modelWitness{claim: 1, reached: log.end()}
-	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [3]modelWitness{keeper, keeper, keeper}, counted: log}
+	follower, keeper := modelReplica{log: log, term: 1, up: true}, modelKeeper{claim: 1, reached: log.end()}
+	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [3]modelKeeper{keeper, keeper, keeper}, counted: log}
 	first.r[0].leads = true
 	from, queue := map[modelState]modelState{first: first}, []modelState{first}
 	s.visit = func(m modelState) {
@@ -196,12 +196,12 @@ func (s *search) recoverAt(m modelState, i int) {
 			}
 			answered, sure = answered.With(j, true), sure.With(j, p.up && (p.sureFrom == 0 || s.without == "doubt of unsure peers"))
 		}
-		if !witness.StartNeedsReading(len(m.r), answered, sure) || s.without == "the reading" {
+		if !keeping.StartNeedsReading(len(m.r), answered, sure) || s.without == "the reading" {
 			s.adopt(m, i, next, missing == i)
 			continue
 		}
 		for heard := range s.panel.everybody() + 1 {
-			var known modelWitness
+			var known modelKeeper
 			for j, w := range m.w {
 				if smallset.Set(heard).Has(j) {
 					known.claim, known.reached = max(known.claim, w.claim), max(known.reached, w.reached)
@@ -267,7 +267,7 @@ func (s *search) stand(m modelState, i int) {
 	if bits.OnesCount8(r.votes) < 2 {
 		return
 	}
-	election := witness.Election{Replicas: len(m.r), Voters: smallset.Set(r.votes), Sure: smallset.Set(r.sure), BehindFence: r.wary}
+	election := keeping.Election{Replicas: len(m.r), Voters: smallset.Set(r.votes), Sure: smallset.Set(r.sure), BehindFence: r.wary}
 	if s.without == "fences" {
 		election.Sure = election.Voters
 	}
@@ -281,12 +281,12 @@ func (s *search) stand(m modelState, i int) {
 			c.basis = int8(s.rule.BasisFor(election, s.panel.offices(s.panel.everybody())))
 		}
 		c.held, c.wary, after.w[j].claim = r.held|1<<j, r.wary || w.fence > r.log.term() && s.without != "wariness", r.term
-		if witness.Basis(c.basis) == witness.Fence {
+		if keeping.Basis(c.basis) == keeping.Fence {
 			after.w[j].fence = r.term
 		}
 		s.visit(after)
 	}
-	if s.rule.IsElected(election, witness.Basis(r.basis), s.panel.offices(r.held)) {
+	if s.rule.IsElected(election, keeping.Basis(r.basis), s.panel.offices(r.held)) {
 		m.r[i].log, m.r[i].modelRole, m.lost = r.log.add(r.term), modelRole{leads: true}, r.term >= m.counted.term() && !r.log.holds(m.counted)
 		s.visit(m)
 	}
@@ -308,7 +308,7 @@ func (s *search) lead(m modelState, i int) {
 			s.visit(after)
 		}
 	}
-	if s.rule.IsWritten(s.panel.offices(r.held), witness.DepthFor(r.acked[0] == r.log.n)) {
+	if s.rule.IsWritten(s.panel.offices(r.held), keeping.DepthFor(r.acked[0] == r.log.n)) {
 		m.counted, m.lost = r.log, !r.log.holds(m.counted)
 		s.visit(m)
 	}

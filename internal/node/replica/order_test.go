@@ -52,17 +52,17 @@ func (g *group) restart() {
 }
 
 func TestOrderLeavesOutAllKeepersButOne(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:9]...)
+	cutPower(g.keepers[:9]...)
 	for _, gone := range []int{0, 3, 6} {
-		g.leaveOut(g.witnesses[gone], g.machines[0])
+		g.leaveOut(g.keepers[gone], g.machines[0])
 	}
 	g.restart()
 	g.expectRebuild(2 * time.Second)
-	cutPower(g.witnesses[9:]...)
+	cutPower(g.keepers[9:]...)
 	g.Run(2 * time.Second)
-	if _, err := g.order(g.witnesses[9], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
+	if _, err := g.order(g.keepers[9], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
 		t.Errorf("the order for the last keeper gives %v", err)
 	}
 }
@@ -71,15 +71,15 @@ func TestOfficeStartsAfterABlackoutWithoutAKeeperOnceEveryReplicaHasTheOrder(t *
 	for _, size := range []int{3, 5} {
 		g := newGroup(t, 1, size)
 		g.commit("a")
-		cutPower(g.witnesses[:size]...)
+		cutPower(g.keepers[:size]...)
 		g.restart()
 		g.expectStall("referendum leave-out", 0, 1, 2)
 		g.machines[0].Kill()
-		if done, err := g.order(g.witnesses[0], g.machines[1:]...); done || err != nil || g.node(1).Status().Ready {
+		if done, err := g.order(g.keepers[0], g.machines[1:]...); done || err != nil || g.node(1).Status().Ready {
 			t.Fatalf("the order has had an effect without replica 0; error: %v", err)
 		}
 		g.machines[0].Start()
-		g.leaveOut(g.witnesses[0], g.machines...)
+		g.leaveOut(g.keepers[0], g.machines...)
 		g.expectRebuild(time.Second)
 		wipe(g.machines...) // the list needs no second order
 		g.expectRebuild(2 * time.Second)
@@ -88,9 +88,9 @@ func TestOfficeStartsAfterABlackoutWithoutAKeeperOnceEveryReplicaHasTheOrder(t *
 
 func TestNewOfficeStartsWithoutItsParentByOrder(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(2, 3))
-	cutPower(g.witnesses[3:]...)
+	cutPower(g.keepers[3:]...)
 	g.expectStall(awaitsReading, 0, 1, 2)
-	g.leaveOut(g.witnesses[3], g.machines...)
+	g.leaveOut(g.keepers[3], g.machines...)
 	g.commit("saved")
 	wipe(g.machines...)
 	g.expectRebuild(2 * time.Second)
@@ -98,16 +98,16 @@ func TestNewOfficeStartsWithoutItsParentByOrder(t *testing.T) {
 
 // The parent and the first keeper have the office's first entries, and the others have none. They are most of those who are left.
 func TestOrderLetsNoWipedOfficePassForANewOne(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.Drop = func(e world.Event) bool {
 		tell, _ := keeperMessage[keeper.Tell](e)
-		return !tell.Note.IsClaim() && isFor(e, g.witnesses[3:9])
+		return !tell.Note.IsClaim() && isFor(e, g.keepers[3:9])
 	}
 	g.await("the first entry", 5*time.Second, func() bool { return len(g.committed) > 0 })
-	cutPower(slices.Concat(g.witnesses[:3], g.witnesses[9:])...)
+	cutPower(slices.Concat(g.keepers[:3], g.keepers[9:])...)
 	wipe(g.machines...)
 	g.Drop = nil
-	if done, err := g.order(g.witnesses[9], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[9], g.machines...); done || err != nil {
 		t.Errorf("the order has had an effect; error: %v", err)
 	}
 }
@@ -116,11 +116,11 @@ func TestOfficeThatIsWipedWithAKeeperGoesOnByOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("saved")
 	g.Run(15 * time.Second)
-	wipe(slices.Concat(g.machines, g.witnesses[:3])...)
+	wipe(slices.Concat(g.machines, g.keepers[:3])...)
 	g.expectStall("have lost their copies", 0, 1, 2)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.expectRebuild(time.Second)
-	if _, err := g.order(g.witnesses[3], g.machines...); !errors.Is(err, replica.ErrKeeperIsThere) {
+	if _, err := g.order(g.keepers[3], g.machines...); !errors.Is(err, replica.ErrKeeperIsThere) {
 		t.Errorf("the order for a sound keeper gives %v", err)
 	}
 }
@@ -130,7 +130,7 @@ func TestMistakenOrderLosesNothingThatTheKeeperIsThereToName(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, time.Second)
 	g.Drop = isFetch
 	restore()
-	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Errorf("the order has had an effect; error: %v", err)
 	}
 	g.Drop = nil
@@ -140,11 +140,11 @@ func TestMistakenOrderLosesNothingThatTheKeeperIsThereToName(t *testing.T) {
 func TestKeeperThatWasLeftOutByOrderIsTakenBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:6]...)
-	g.leaveOut(g.witnesses[3], g.machines...)
-	start(g.witnesses...)
+	cutPower(g.keepers[:6]...)
+	g.leaveOut(g.keepers[3], g.machines...)
+	start(g.keepers...)
 	g.keepBusy(3 * time.Second)
-	cutPower(g.witnesses[6:]...)
+	cutPower(g.keepers[6:]...)
 	g.expectService(time.Second)
 }
 
@@ -157,12 +157,12 @@ func TestKeeperThatIsRebuiltEmptyEndsTheWaitAfterABlackout(t *testing.T) {
 	g.Run(10 * time.Millisecond)
 	rewind := backUp(g.machines[0])
 	g.Run(time.Second)
-	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	cutPower(slices.Concat(g.machines, g.keepers[:3])...)
 	g.Drop = nil
 	rewind()
 	start(g.machines...)
 	g.expectStall(awaitsReading, 0, 1, 2)
-	wipe(g.witnesses[:3]...)
+	wipe(g.keepers[:3]...)
 	g.expectRebuild(3 * time.Second)
 }
 
@@ -170,7 +170,7 @@ func TestKeeperThatIsRebuiltEmptyEndsTheWaitAfterABlackout(t *testing.T) {
 func TestCopyOfAnOrderExcusesNoLaterRestore(t *testing.T) {
 	g, signed := newGroup(t, 1, 3), map[*world.Machine]uint64{}
 	g.commit("a")
-	keeper := g.witnesses[:3]
+	keeper := g.keepers[:3]
 	cutPower(keeper...)
 	g.restart()
 	if done, err := g.orderFor(signed, keeper[0], g.machines...); !done || err != nil {
@@ -193,15 +193,15 @@ func TestCopyOfAnOrderExcusesNoLaterRestore(t *testing.T) {
 func TestOrderEndsWithTheLeaderThatCarriedItOut(t *testing.T) {
 	g, signed := newGroup(t, 1, 3), map[*world.Machine]uint64{}
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
-	if done, err := g.orderFor(signed, g.witnesses[0], g.machines...); !done || err != nil {
+	cutPower(g.keepers[:3]...)
+	if done, err := g.orderFor(signed, g.keepers[0], g.machines...); !done || err != nil {
 		t.Fatalf("the order is not carried out: %v", err)
 	}
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.keepBusy(3 * time.Second)
 	g.machines[0].Kill()
 	g.expectService(time.Second)
-	if _, err := g.orderFor(signed, g.witnesses[0], g.machines[1]); !errors.Is(err, replica.ErrOtherOccasion) {
+	if _, err := g.orderFor(signed, g.keepers[0], g.machines[1]); !errors.Is(err, replica.ErrOtherOccasion) {
 		t.Errorf("the copy gives %v", err)
 	}
 }
@@ -209,13 +209,13 @@ func TestOrderEndsWithTheLeaderThatCarriedItOut(t *testing.T) {
 func TestOfficeThatCannotStartKeepsOneOrderUntilTheNextComes(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:6]...)
+	cutPower(g.keepers[:6]...)
 	g.restart()
-	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Fatalf("one order has had an effect; error: %v", err)
 	}
 	g.Run(5 * time.Minute)
-	g.leaveOut(g.witnesses[3], g.machines...)
+	g.leaveOut(g.keepers[3], g.machines...)
 	g.expectRebuild(time.Second)
 }
 
@@ -223,12 +223,12 @@ func TestOfficeThatCannotStartKeepsOneOrderUntilTheNextComes(t *testing.T) {
 func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
-	g.leaveOut(g.witnesses[0], g.machines...)
-	start(g.witnesses...)
+	cutPower(g.keepers[:3]...)
+	g.leaveOut(g.keepers[0], g.machines...)
+	start(g.keepers...)
 	g.keepBusy(3 * time.Second)
 	g.Run(time.Second)
-	cutPower(g.witnesses[:6]...)
+	cutPower(g.keepers[:6]...)
 	g.propose(0, "b")
 	g.expectStall("referendum leave-out", 0)
 }
@@ -236,13 +236,13 @@ func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
 // The office changes leaders while it reaches only one keeper, burns, and is rebuilt from the other by order. That happens twice.
 func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
 	for _, c := range []struct{ burnsAgain, clockless bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
-		g := newGroupIn(t, 1, twoWitnessOffices)
+		g := newGroupIn(t, 1, twoKeeperOffices)
 		g.commit("a")
 		for round := range 2 {
 			g.Run(15 * time.Second)
-			skipped, other := g.witnesses[3*round:][:3], g.witnesses[3*(1-round):][:3]
+			skipped, other := g.keepers[3*round:][:3], g.keepers[3*(1-round):][:3]
 			if c.clockless { // one keeper then knows of both orders
-				skipped, other = g.witnesses[:3], g.witnesses[3:]
+				skipped, other = g.keepers[:3], g.keepers[3:]
 			}
 			kept, leaders, mend := len(g.committed), maps.Clone(g.leaders), g.sever(g.machines, other)
 			for range 6 {
@@ -269,31 +269,31 @@ func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
 
 // One keeper is left out for good, and the other is rebuilt while the office has no power.
 func TestOrderStartsASoundOfficeWhoseLastKeeperIsEmpty(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("saved")
-	cutPower(g.witnesses[:3]...)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	cutPower(g.keepers[:3]...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	cutPower(g.machines...)
-	wipe(g.witnesses[3:]...)
+	wipe(g.keepers[3:]...)
 	start(g.machines...)
 	g.expectStall("referendum leave-out", 0, 1, 2)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.expectRebuild(time.Second)
 }
 
 func newGroupWhoseKeepersFailInTurn(t *testing.T) *group {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.keepBusy(10 * time.Second)
-	cutPower(g.witnesses[3:6]...)
-	start(g.witnesses[:3]...)
+	cutPower(g.keepers[3:6]...)
+	start(g.keepers[:3]...)
 	return g
 }
 
 func TestOrderLetsAKeeperThatIsBackStandInForAnother(t *testing.T) {
 	g := newGroupWhoseKeepersFailInTurn(t)
-	g.leaveOut(g.witnesses[3], g.machines...)
+	g.leaveOut(g.keepers[3], g.machines...)
 	g.keepBusy(3 * time.Second)
 	if g.expectService(0); len(g.node(0).LeftOut()) != 1 {
 		t.Errorf("the log leaves out %v", g.node(0).LeftOut())
@@ -302,37 +302,37 @@ func TestOrderLetsAKeeperThatIsBackStandInForAnother(t *testing.T) {
 
 // The officials try to give up both keepers. The first is back long before the one that has the entry.
 func TestOfficeThatCannotStartTakesNoOrderForItsLastKeeper(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.commit("saved")
-	cutPower(g.witnesses...)
+	cutPower(g.keepers...)
 	wipe(g.machines...)
-	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Fatalf("the first order has had an effect; error: %v", err)
 	}
-	if _, err := g.order(g.witnesses[3], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
+	if _, err := g.order(g.keepers[3], g.machines...); !errors.Is(err, replica.ErrLastKeeper) {
 		t.Errorf("the order for the last keeper gives %v", err)
 	}
-	start(g.witnesses[:3]...)
+	start(g.keepers[:3]...)
 	g.expectStall(awaitsReading, 0, 1, 2)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(3 * time.Second)
 }
 
 // The officials have named the wrong one of two dark keepers.
 func TestOrderSkipsNoKeeperThatIsBack(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses...)
+	cutPower(g.keepers...)
 	g.restart()
-	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Fatalf("the order has had an effect; error: %v", err)
 	}
-	start(g.witnesses[:3]...)
+	start(g.keepers[:3]...)
 	g.expectStall(awaitsReading, 0, 1, 2)
 	orderedAt := g.Now()
-	if g.leaveOut(g.witnesses[3], g.machines...); g.Now()-orderedAt > 4*time.Second {
+	if g.leaveOut(g.keepers[3], g.machines...); g.Now()-orderedAt > 4*time.Second {
 		t.Errorf("the second order took %v", g.Now()-orderedAt)
 	}
 	g.expectRebuild(0)
@@ -341,9 +341,9 @@ func TestOrderSkipsNoKeeperThatIsBack(t *testing.T) {
 // No keeper is gone: the restored office's own network is down. Its links come up one after another.
 func TestOrderSkipsNoKeeperThatOnlyTheOfficesOwnOutageHasSilenced(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, 0)
-	mendFirst, mendOthers := g.sever(g.machines, g.witnesses[:3]), g.sever(g.machines, g.witnesses[3:])
+	mendFirst, mendOthers := g.sever(g.machines, g.keepers[:3]), g.sever(g.machines, g.keepers[3:])
 	restore()
-	if done, err := g.order(g.witnesses[0], g.machines...); done || err != nil {
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Fatalf("the order has had an effect; error: %v", err)
 	}
 	mendOthers()
@@ -355,7 +355,7 @@ func TestOfficeThatHearsNoKeeperAdvisesNoOrder(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
-		if g.sever(g.machines, g.witnesses); restarts {
+		if g.sever(g.machines, g.keepers); restarts {
 			g.restart()
 		}
 		g.propose(0, "b")
@@ -368,7 +368,7 @@ func TestOfficeThatHearsNoKeeperAdvisesNoOrder(t *testing.T) {
 func TestKeepersWhoseAnswersQueueOnTheOfficesOwnLineAreNotCalledSilent(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Lag = time.Minute
 	}
 	for range 10 {
@@ -386,19 +386,19 @@ func TestKeepersWhoseAnswersQueueOnTheOfficesOwnLineAreNotCalledSilent(t *testin
 // The office waits for two keepers. The one that was given up is back with the last entry, and fails again before it has sent that.
 func TestOrderEndsOnceItsKeeperHasShownThatItHasMore(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, 0)
-	cutPower(g.witnesses[:6]...)
+	cutPower(g.keepers[:6]...)
 	restore()
-	_, _ = g.order(g.witnesses[0], g.machines...)
+	_, _ = g.order(g.keepers[0], g.machines...)
 	g.Drop = isFetch
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.Run(time.Second)
-	for _, m := range g.witnesses[:3] {
+	for _, m := range g.keepers[:3] {
 		m.Kill()
 	}
 	g.Drop = nil
-	_, _ = g.order(g.witnesses[0], g.machines...) // its sender may still be repeating it
+	_, _ = g.order(g.keepers[0], g.machines...) // its sender may still be repeating it
 	g.expectStall("fetching its log", 0, 1, 2)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(5 * time.Second)
 }
 
@@ -411,7 +411,7 @@ func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
 	}
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		g := newGroupIn(t, seed, withTwoToFourKeepers[1+seed%2])
-		keepers := slices.Collect(slices.Chunk(g.witnesses, 3))
+		keepers := slices.Collect(slices.Chunk(g.keepers, 3))
 		g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 		struck, late, dark := keepers[0], keepers[1], keepers[2:]
 		g.commit("a")
@@ -433,7 +433,7 @@ func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
 			_, _ = g.order(office[0], g.machines...)
 		}
 		mend()
-		start(g.witnesses...)
+		start(g.keepers...)
 		if g.Run(5 * time.Second); g.leader() == replica.NoLeader {
 			_, _ = g.order(struck[0], g.machines...) // it is empty
 		}
@@ -442,9 +442,9 @@ func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
 }
 
 func newGroupWithOneKeeperLeft(t *testing.T) *group {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.keepBusy(5 * time.Second)
 	return g
 }
@@ -452,40 +452,40 @@ func newGroupWithOneKeeperLeft(t *testing.T) *group {
 func TestOfficeWhoseLastKeeperIsGoneAdvisesWhatWorks(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		g := newGroupWithOneKeeperLeft(t)
-		cutPower(g.witnesses[3:]...)
-		if start(g.witnesses[:3]...); restarts {
+		cutPower(g.keepers[3:]...)
+		if start(g.keepers[:3]...); restarts {
 			g.restart()
 		}
 		g.propose(0, "b")
 		if g.expectStall("have it rebuilt", 0); g.says("leave-out") {
 			t.Errorf("it says %+v", g.node(0).Status())
 		}
-		wipe(g.witnesses[3:]...)
+		wipe(g.keepers[3:]...)
 		g.expectRebuild(5 * time.Second)
 	}
 }
 
 func TestOfficeWhoseListedKeepersAreAllGoneAdvisesWhatWorks(t *testing.T) {
 	g := newGroupWhoseKeepersFailInTurn(t)
-	cutPower(g.witnesses[6:]...)
+	cutPower(g.keepers[6:]...)
 	g.propose(0, "b")
 	g.expectStall("have it rebuilt", 0)
-	wipe(g.witnesses[6:]...)
+	wipe(g.keepers[6:]...)
 	g.expectStall("referendum leave-out", 0)
-	g.leaveOut(g.witnesses[3], g.machines...)
+	g.leaveOut(g.keepers[3], g.machines...)
 	g.expectRebuild(time.Second)
 }
 
 // The keeper that the officials had named is rebuilt, and the other is the one that is gone.
 func TestOrderForTheLastKeeperReplacesOneForAKeeperThatIsBackEmpty(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("saved")
-	cutPower(g.witnesses...)
+	cutPower(g.keepers...)
 	g.restart()
-	_, _ = g.order(g.witnesses[0], g.machines...)
-	wipe(g.witnesses[:3]...)
+	_, _ = g.order(g.keepers[0], g.machines...)
+	wipe(g.keepers[:3]...)
 	g.expectStall(awaitsReading, 0, 1, 2)
-	g.leaveOut(g.witnesses[3], g.machines...)
+	g.leaveOut(g.keepers[3], g.machines...)
 	g.expectRebuild(time.Second)
 }
 
@@ -496,14 +496,14 @@ func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *te
 		federation *federationtest.Federation
 		orders     []int // each by the first replica of a keeper
 	}{
-		"two keepers":              {twoWitnessOffices, []int{3}},
+		"two keepers":              {twoKeeperOffices, []int{3}},
 		"the dead one named first": {federations[3], []int{3, 6}},
 		"the dead one named last":  {federations[3], []int{6, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroupIn(t, 1, c.federation)
 			g.commit("a")
-			first, others, last := g.witnesses[:3], g.witnesses[:len(g.witnesses)-3], g.witnesses[len(g.witnesses)-3:]
+			first, others, last := g.keepers[:3], g.keepers[:len(g.keepers)-3], g.keepers[len(g.keepers)-3:]
 			cutPower(others...)
 			for office := range slices.Chunk(others, 3) {
 				g.leaveOut(office[0], g.machines...)
@@ -515,7 +515,7 @@ func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *te
 			wipe(slices.Concat(g.machines, last)...)
 			g.expectStall("referendum leave-out", 0, 1, 2)
 			for _, keeper := range c.orders {
-				if _, err := g.order(g.witnesses[keeper], g.machines...); err != nil {
+				if _, err := g.order(g.keepers[keeper], g.machines...); err != nil {
 					t.Fatalf("the order is refused: %v", err)
 				}
 			}
@@ -528,12 +528,12 @@ func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *te
 func TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[3], g.witnesses[6])
+	cutPower(g.keepers[3], g.keepers[6])
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.propose(0, "b")
 	g.expectStall("No order helps while every keeper office lacks a replica", 0)
-	wipe(g.witnesses[3])
+	wipe(g.keepers[3])
 	g.Run(time.Minute)
 	g.expectService(time.Second)
 }
@@ -542,7 +542,7 @@ func TestOfficeWithoutAWholeKeeperAsksForAReplicaAndNoOrder(t *testing.T) {
 // each are then restored, and the last disk of each is off. An entry that had counted by that order would be lost unseen.
 func TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	w := g.witnesses
+	w := g.keepers
 	g.commit("a")
 	cutPower(w[3], w[6])
 	g.keepBusy(5 * time.Second)
@@ -564,9 +564,9 @@ func TestNoOrderLetsAnEntryCountWhileNoKeeperIsWhole(t *testing.T) {
 func TestOfficeThatLacksAReplicaAdvisesNoOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.machines[2], g.witnesses[3], g.witnesses[6])
+	cutPower(g.machines[2], g.keepers[3], g.keepers[6])
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.propose(0, "b")
 	if g.expectStall("a replica is missing", 0); g.says("leave-out") {
 		t.Errorf("it says %+v", g.node(0).Status())

@@ -20,7 +20,7 @@ type pace struct {
 
 	proposed  uint64        // the index of the last entry, which Raft may not have handed over yet
 	unhurried []uint64      // the indexes of those that were proposed so, and have no note
-	noteBy    time.Duration // when the witnesses are to hear of them
+	noteBy    time.Duration // when the keepers are to hear of them
 }
 
 // noteProposal follows each entry of the machine's that Raft has taken.
@@ -31,7 +31,7 @@ func (r *Replica) noteProposal(unhurried bool) {
 		return
 	}
 	if len(p.unhurried) == 0 {
-		p.noteBy = r.host.Now() + timing.Unwitnessed
+		p.noteBy = r.host.Now() + timing.Unkept
 	}
 	p.unhurried = append(p.unhurried, p.proposed)
 }
@@ -111,17 +111,17 @@ func (r *Replica) heartbeat() {
 	r.allowForSlowFollowers()
 	r.node.Tick()
 	r.timeArrears()
-	r.remindWitnesses()
+	r.remindKeepers()
 	if r.missesPeer() { // it then matters at once who is there
-		r.callWitnesses(timing.BriskBeat)
+		r.callKeepers(timing.BriskBeat)
 	} else {
-		r.callWitnesses(timing.IdleWitnesses)
+		r.callKeepers(timing.IdleKeepers)
 	}
 }
 
 // isBetweenVoters reports whether entries are sparse, the last has counted, and nobody is waiting for this leader.
 func (r *Replica) isBetweenVoters() bool {
-	hasCounted := r.consent.witnessedIndex >= r.panel.told.Index && r.firstAwaited() > r.log.History().Last().Index
+	hasCounted := r.consent.keptIndex >= r.panel.told.Index && r.firstAwaited() > r.log.History().Last().Index
 	return r.pace.usualGap >= timing.SparseGap && hasCounted && r.awaited != nil && !r.awaited()
 }
 

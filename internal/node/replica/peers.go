@@ -28,7 +28,7 @@ const (
 	kindFetch    = 6
 	kindEntries  = 7
 	kindTwin     = 8 // only a header: another process has taken the sender's place
-	kindBeat     = 9 // only a header: the sign of life of a brisk leader, or of a candidate that waits for witnesses
+	kindBeat     = 9 // only a header: the sign of life of a brisk leader, or of a candidate that waits for keepers
 	kindHandover = 10
 	kindPoll     = 11 // has the last fetch been answered?
 	kindPolled   = 12 // it has, or it never came

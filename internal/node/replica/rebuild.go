@@ -15,7 +15,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // A rebuild fetches from the keepers what no replica of the office has, as after a restore or a fire.
@@ -57,8 +57,8 @@ var ErrBehind = errors.New("the office's keepers have entries that a majority of
 // So these must not fetch those entries and take the office back. They are never elected, and so sign nothing more.
 func (r *Replica) reopenIfBehind() {
 	t, now := &r.consent, r.election.role
-	r.replaced = r.replaced && now.leader == NoLeader && r.lacksWitnessed()
-	if now.state != raft.StateCandidate || t.term != now.term || t.voters().Len() < r.majority() || !r.lacksWitnessed() {
+	r.replaced = r.replaced && now.leader == NoLeader && r.lacksKept()
+	if now.state != raft.StateCandidate || t.term != now.term || t.voters().Len() < r.majority() || !r.lacksKept() {
 		return
 	}
 	// One that started by a reading, and has seen nothing count since, may be the replacement, and have lost the race for a term to the old machines.
@@ -71,7 +71,7 @@ func (r *Replica) reopenIfBehind() {
 		return
 	}
 	if !r.replaced { // its peers then ask the keepers too, before their claims can depose anybody
-		r.replaced, r.handover.lacks = true, smallset.Set(0).With(needWitnesses, true)
+		r.replaced, r.handover.lacks = true, smallset.Set(0).With(needKeepers, true)
 		r.sendAll(kindTicket)
 		r.handover.lacks = 0
 	}
@@ -103,7 +103,7 @@ func (r *Replica) overlookLoneKeepers() bool {
 // isLeftBehind reports whether a sure replica without a leader knows that its office has gone on. It cannot be elected, and
 // so has nothing to ask its keepers. If other machines have replaced it, it would only take their links from those.
 func (r *Replica) isLeftBehind() bool {
-	return r.node != nil && r.election.role.leader == NoLeader && r.lacksWitnessed() && r.isSure(r.id.Replica)
+	return r.node != nil && r.election.role.leader == NoLeader && r.lacksKept() && r.isSure(r.id.Replica)
 }
 
 // rebuildIfBehind is called whenever recovery weighs its answers, with the best log among them.
@@ -138,7 +138,7 @@ func (r *Replica) isLedElsewhere() bool {
 
 // hasSurePeersBehind reports whether a starting replica, whose office lacks entries, has peers that have lost none.
 // It is then one of some machines that have been replaced; see [Replica.reopenIfBehind].
-func (r *Replica) hasSurePeersBehind() bool { return !r.needsWitnesses() }
+func (r *Replica) hasSurePeersBehind() bool { return !r.needsKeepers() }
 
 // fetchFromKeeper asks the first keeper, from a place in the panel on, whose copy goes further than this log.
 func (r *Replica) fetchFromKeeper(from int) {
@@ -158,7 +158,7 @@ func (r *Replica) fetchFromKeeper(from int) {
 			fetch.Landmarks = slices.Insert(fetch.Landmarks, 0, b.end)
 		}
 		b.source = s.place
-		r.host.Send(s.id, host.KindWitness, fetch.Encode())
+		r.host.Send(s.id, host.KindKeeper, fetch.Encode())
 		return
 	}
 }
@@ -262,16 +262,16 @@ func (r *Replica) giveUpNotesBeyond(best disklog.Position) {
 	b, p := &r.rebuild, &r.panel
 	for i := range p.panelists {
 		if s := p.panelists[i]; s.reached.Compare(best) > 0 {
-			s.answered, s.known, s.reached = false, false, witness.Note{}
+			s.answered, s.known, s.reached = false, false, keeping.Note{}
 			s.ignoredUntil = r.host.Now() + backOff(giveUpAfter, b.givenUp, 3)
 		}
 	}
-	if !r.hasReadWitnesses() {
+	if !r.hasReadKeepers() {
 		for i := range p.panelists {
 			p.panelists[i].ignoredUntil = 0
 		}
 		b.movedAt = r.host.Now()
-		r.askWitnesses()
+		r.askKeepers()
 		return
 	}
 	p.horizon.Floor = chain.Head{Position: best}

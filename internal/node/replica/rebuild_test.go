@@ -26,7 +26,7 @@ const awaitsReading = "waiting to hear that its disk is not old"
 
 // keeperMessage returns the message to or from a keeper that an event holds, if it is of the given type.
 func keeperMessage[T any](e world.Event) (message T, ok bool) {
-	if e.Kind == world.Sent && (e.Message == host.KindWitness || e.Message == host.KindCopy) {
+	if e.Kind == world.Sent && (e.Message == host.KindKeeper || e.Message == host.KindCopy) {
 		message, ok = must.Get(keeper.Decode(e.Body)).(T)
 	}
 	return message, ok
@@ -64,13 +64,13 @@ func TestOfficeThatHasLostItsLogWaitsForItsKeepersAndThenHasEveryEntry(t *testin
 				g.machines[0].Start()
 				g.settle()
 				g.commit("saved")
-				cutPower(slices.Concat(g.machines, g.witnesses)...)
+				cutPower(slices.Concat(g.machines, g.keepers)...)
 				strike()
 				start(g.machines...)
 				g.expectStall(awaitsReading, 0, 1, 2)
-				start(g.witnesses[:c[1]+1]...)
+				start(g.keepers[:c[1]+1]...)
 				g.expectStall(awaitsReading, 0, 1, 2)
-				start(g.witnesses...)
+				start(g.keepers...)
 				g.expectRebuild(2 * time.Second)
 			})
 		}
@@ -80,10 +80,10 @@ func TestOfficeThatHasLostItsLogWaitsForItsKeepersAndThenHasEveryEntry(t *testin
 // Empty disks become an empty log only once a reading has shown that nothing ever counted.
 func TestEmptyDisksMakeNoGroupWithoutAReading(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	cutPower(g.witnesses[3:]...)
+	cutPower(g.keepers[3:]...)
 	wipe(g.machines...)
 	g.expectStall(awaitsReading, 0, 1, 2)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(2 * time.Second)
 }
 
@@ -95,11 +95,11 @@ func TestOfficeThatIsWipedWithAKeeperWaitsForOneOfTheirDisks(t *testing.T) {
 			t.Run(how+", and its keeper "+howTheKeeper, func(t *testing.T) {
 				g := newGroup(t, 1, 3)
 				g.commit("a")
-				strike, strikeKeeper := prepare(g, g.machines), losses[howTheKeeper](g, g.witnesses[:3])
+				strike, strikeKeeper := prepare(g, g.machines), losses[howTheKeeper](g, g.keepers[:3])
 				g.commit("b")
 				g.Run(15 * time.Second)
 				mend := g.commitAtFirstKeeper("saved")
-				found := backUp(g.witnesses[:3]...)
+				found := backUp(g.keepers[:3]...)
 				strike()
 				strikeKeeper()
 				mend()
@@ -136,7 +136,7 @@ func TestRestoredOfficeLearnsFromItsCopyWhomItHasLeftOut(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.commit("a")
 			strike := prepare(g, g.machines[:2])
-			cutPower(g.witnesses[:3]...)
+			cutPower(g.keepers[:3]...)
 			g.keepBusy(6 * time.Second)
 			cutPower(g.machines...)
 			strike()
@@ -149,10 +149,10 @@ func TestRestoredOfficeLearnsFromItsCopyWhomItHasLeftOut(t *testing.T) {
 func tellOnlyOneKeeper(t *testing.T) (g *group, only *world.Machine, mend func()) {
 	g = newGroup(t, 1, 3)
 	g.commit("saved")
-	mend = g.sever(g.machines, g.witnesses[1:])
+	mend = g.sever(g.machines, g.keepers[1:])
 	g.propose(0, "lost")
 	g.Run(time.Second)
-	return g, g.witnesses[0], mend
+	return g, g.keepers[0], mend
 }
 
 // That keeper names the entry, and then dies or gives nothing.
@@ -179,7 +179,7 @@ func TestRebuildWaitsForAFarKeeperThatStopsItsElections(t *testing.T) {
 	for _, seed := range []uint64{48, 90, 135, 168, 239} {
 		g, only, mend := tellOnlyOneKeeper(t)
 		random := rand.New(rand.NewPCG(seed, 0))
-		for _, m := range slices.Concat(g.machines, g.witnesses) {
+		for _, m := range slices.Concat(g.machines, g.keepers) {
 			m.Lag = time.Duration(random.IntN(20)) * time.Millisecond
 		}
 		only.Lag *= 6
@@ -192,7 +192,7 @@ func TestRebuildWaitsForAFarKeeperThatStopsItsElections(t *testing.T) {
 // That keeper lies: it names the entry to every candidate, and to no starting replica, which would try to fetch it.
 func TestKeeperThatTellsOnlyCandidatesOfANoteStopsNoRebuild(t *testing.T) {
 	g, only, mend := tellOnlyOneKeeper(t)
-	for _, m := range g.witnesses[1:] {
+	for _, m := range g.keepers[1:] {
 		m.Lag = 20 * time.Millisecond
 	}
 	g.Drop = func(e world.Event) bool {
@@ -208,9 +208,9 @@ func TestKeeperThatTellsOnlyCandidatesOfANoteStopsNoRebuild(t *testing.T) {
 func TestNoteWithoutItsEntriesHoldsUpNoRebuild(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	missed := g.witnesses[:3]
+	missed := g.keepers[:3]
 	g.Drop = func(e world.Event) bool {
-		return isFor(e, missed) || isFor(e, g.witnesses) && len(e.Body) > len(largeEntry)
+		return isFor(e, missed) || isFor(e, g.keepers) && len(e.Body) > len(largeEntry)
 	}
 	g.machines[0].Kill()
 	g.machines[0].Start()
@@ -233,7 +233,7 @@ func TestRebuildGoesOnAfterALateNote(t *testing.T) {
 	wipe(g.machines...)
 	mend()
 	g.await("a fetch", time.Second, func() bool { return fetching })
-	for _, m := range g.witnesses[1:] {
+	for _, m := range g.keepers[1:] {
 		g.After(800*time.Millisecond, m.Pause())
 	}
 	g.After(900*time.Millisecond, wake)
@@ -258,7 +258,7 @@ func TestRebuildNeverGivesUpAnEntryThatAMajorityOfAnOfficeHolds(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(15 * time.Second)
-	restore, rejoin := backUp(g.machines...), g.sever(g.machines, g.witnesses[2:3])
+	restore, rejoin := backUp(g.machines...), g.sever(g.machines, g.keepers[2:3])
 	mend := g.commitAtFirstKeeper("saved")
 	g.Drop = isFetch
 	restore()
@@ -273,7 +273,7 @@ func TestKeeperCannotChangeWhatItGivesBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("saved")
 	g.Run(15 * time.Second)
-	honest, lies := g.witnesses[len(g.witnesses)-1], 0
+	honest, lies := g.keepers[len(g.keepers)-1], 0
 	g.Drop = func(e world.Event) bool {
 		if _, isPiece := keeperMessage[keeper.Fetched](e); !isPiece || e.Machine == honest.ID {
 			return false
@@ -301,7 +301,7 @@ func TestKeeperCannotForgeTheLogOfAParentWithoutASharedSecret(t *testing.T) {
 	g, lies := groups[top], 0
 	g.commit(strings.Repeat("a", 3<<20), strings.Repeat("b", 3<<20), "saved")
 	g.Run(15 * time.Second)
-	keys, honest := chain.NewKeys(f.Manifest, top, federation.Secrets{}), g.witnesses[len(g.witnesses)-1].ID.Office
+	keys, honest := chain.NewKeys(f.Manifest, top, federation.Secrets{}), g.keepers[len(g.keepers)-1].ID.Office
 	g.Drop = func(e world.Event) bool {
 		fetched, _ := keeperMessage[keeper.Fetched](e)
 		if len(fetched.Piece.Entries) == 0 || e.Machine.Office == honest {
@@ -346,7 +346,7 @@ func TestAbandonedBranchReplacesNoEntryInARebuild(t *testing.T) {
 	g.Drop = isFetch
 	restore()
 	g.Run(100 * time.Millisecond)
-	g.machines[0].Turn(func() { g.node(0).Outside(g.witnesses[0].ID, keeper.Fetched{Piece: abandoned}.Encode()) })
+	g.machines[0].Turn(func() { g.node(0).Outside(g.keepers[0].ID, keeper.Fetched{Piece: abandoned}.Encode()) })
 	if g.Run(time.Second); len(abandoned.Entries) == 0 || bytes.Contains(g.machines[0].Disk.Bytes(disklog.LogFile), []byte("abandoned")) {
 		t.Error("the abandoned entry was not offered, or is in the log")
 	}
@@ -392,15 +392,15 @@ func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
 			g.commit("a")
 			old, ofTheNew := g.machines[:c.replaced], 3*(c.keepers/2)
 			fresh := slices.Concat(g.Replace(old), g.machines[c.replaced:])
-			g.sever(old, slices.Concat(fresh, g.witnesses[:ofTheNew]))
+			g.sever(old, slices.Concat(fresh, g.keepers[:ofTheNew]))
 			g.Drop = func(e world.Event) bool { return raftMessage(e).GetType() == pb.MsgPreVote }
 			g.Run(time.Second)
 			g.Drop = func(e world.Event) bool {
 				tell, isTell := keeperMessage[keeper.Tell](e)
-				return isTell && tell.Note.IsClaim() && isFor(e, g.witnesses[ofTheNew:])
+				return isTell && tell.Note.IsClaim() && isFor(e, g.keepers[ofTheNew:])
 			}
 			g.Run(20 * time.Second)
-			g.sever(fresh, g.witnesses[ofTheNew:])
+			g.sever(fresh, g.keepers[ofTheNew:])
 			g.Run(20 * time.Second)
 			g.commit("of the old") // the group checks that the new ones have not used its index
 			if len(g.leaders) > 1 {
@@ -413,16 +413,16 @@ func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
 // The parent is set up anew with the office, and the keeper that has the log is late.
 func TestKeeperThatWasSetUpAnewHidesNoLog(t *testing.T) {
 	for _, how := range []string{"wiped", "set up anew"} {
-		g := newGroupIn(t, 1, twoWitnessOffices)
+		g := newGroupIn(t, 1, twoKeeperOffices)
 		g.commit("saved")
 		g.Run(15 * time.Second)
-		mend := g.sever(g.machines, g.witnesses[:3])
-		losses["set up anew"](g, g.witnesses[3:])()
+		mend := g.sever(g.machines, g.keepers[:3])
+		losses["set up anew"](g, g.keepers[3:])()
 		losses[how](g, g.machines)()
 		g.expectStall(awaitsReading, 0, 1, 2)
 		mend()
 		g.expectStall("have lost their copies", 0, 1, 2)
-		_, _ = g.order(g.witnesses[3], g.machines...) // it is refused once that keeper is refilled
+		_, _ = g.order(g.keepers[3], g.machines...) // it is refused once that keeper is refilled
 		g.expectRebuild(time.Second)
 	}
 }
@@ -432,7 +432,7 @@ func TestTwoEmptyDisksWaitForTheThirdWhileNoKeeperHasAnEntry(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("saved")
 	cutPower(g.machines...)
-	losses["set up anew"](g, g.witnesses)()
+	losses["set up anew"](g, g.keepers)()
 	wipe(g.machines[1:]...)
 	g.expectStall("waiting for an answer from replicas [0]", 1, 2)
 }

@@ -31,7 +31,7 @@ func TestLostDiskGetsFromTheKeepersWhatOnlyAMissingPeerHas(t *testing.T) {
 			}
 			mend := g.cutOff(1, 0, 2)
 			g.commit("only on 0 and 2")
-			back, reach := g.machines[0].Isolate(), g.sever(g.machines, g.witnesses)
+			back, reach := g.machines[0].Isolate(), g.sever(g.machines, g.keepers)
 			g.machines[2].Disk.Restore(image)
 			g.machines[2].Start()
 			mend()
@@ -180,13 +180,13 @@ func TestWholeOfficeLosesPower(t *testing.T) {
 	}
 }
 
-// An effect proves that its entry was committed, even if the witnesses were restored too.
+// An effect proves that its entry was committed, even if the keepers were restored too.
 func TestRewoundMajorityIsNoticedByEffects(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.settle()
 	var images []world.Image
-	all := slices.Concat(g.machines, g.witnesses)
+	all := slices.Concat(g.machines, g.keepers)
 	for _, m := range all {
 		images = append(images, m.Disk.Image())
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // Releases whose messages differ cannot work together, and each looks silent to the other. So a replica
@@ -64,7 +64,7 @@ func (r *Replica) wouldGoOnAfterOrders() bool {
 	}
 	rule.Silent, rule.Skipped, rule.Blank = r.panel.all()&^running, r.darkOffices(), 0
 	mustRead := r.recovery != nil || r.role().leader == NoLeader && r.needsReading()
-	return rule.IsWritten(running, witness.Shallow) && (!mustRead || rule.IsReadAtStart(running, true))
+	return rule.IsWritten(running, keeping.Shallow) && (!mustRead || rule.IsReadAtStart(running, true))
 }
 
 // LinkFailed says whether a link has failed because the other end speaks another version. No message then shows that.

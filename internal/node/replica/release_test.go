@@ -10,10 +10,10 @@ import (
 )
 
 func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
-	for _, kind := range []host.Kind{host.KindWitness, host.KindReplica} {
+	for _, kind := range []host.Kind{host.KindKeeper, host.KindReplica} {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
-		other := g.witnesses[0]
+		other := g.keepers[0]
 		if kind == host.KindReplica {
 			other = g.machines[1]
 		}
@@ -31,7 +31,7 @@ func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
 		// Once they have been heard in this release, their silence is not put down to the other.
 		g.Drop = nil
 		g.settle()
-		cutPower(g.witnesses...)
+		cutPower(g.keepers...)
 		if g.keepBusy(5 * time.Second); !g.says("stalled") || g.says("another release") {
 			t.Errorf("after the upgrade it says %+v", g.node(0).Status())
 		}
@@ -41,9 +41,9 @@ func TestStatusNamesThoseWhoRunAnotherRelease(t *testing.T) {
 func TestKeeperThatRefusesTheLinkIsNotCalledGone(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.restart()
-	g.node(0).LinkFailed(g.witnesses[0].ID, true)
+	g.node(0).LinkFailed(g.keepers[0].ID, true)
 	if g.expectStall("run another release", 0); strings.Contains(g.node(0).Status().Waiting, "leave-out") {
 		t.Errorf("the replica says %+v", g.node(0).Status())
 	}

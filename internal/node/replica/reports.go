@@ -4,17 +4,17 @@ import (
 	"cmp"
 
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // A heardReport is a keeper's furthest. Its signature is checked only once it is needed.
 type heardReport struct {
-	witness.Report
+	keeping.Report
 	checked bool
 }
 
 // takeReport keeps a report that goes further than the last, since answers may come out of order.
-func (s *panelist) takeReport(report witness.Report) {
+func (s *panelist) takeReport(report keeping.Report) {
 	if cmp.Or(cmp.Compare(report.Term, s.report.Term), report.Head.Compare(s.report.Head.Position)) > 0 {
 		s.report = heardReport{Report: report}
 	}
@@ -42,10 +42,10 @@ func (r *Replica) fewestReports(keepers smallset.Set, enough func(smallset.Set) 
 	return needed, true
 }
 
-func (r *Replica) reportsOf(keepers smallset.Set) (reports []witness.KeeperReport) {
+func (r *Replica) reportsOf(keepers smallset.Set) (reports []keeping.KeeperReport) {
 	for i := range r.panel.panelists {
 		if keepers.Has(i) {
-			reports = append(reports, witness.KeeperReport{Keeper: i, Report: r.panel.panelists[i].report.Report})
+			reports = append(reports, keeping.KeeperReport{Keeper: i, Report: r.panel.panelists[i].report.Report})
 		}
 	}
 	return reports

@@ -19,44 +19,44 @@ func (g *group) stopInTurn() {
 }
 
 // Its disks cannot be told from a backup that was made after that stop.
-func TestOfficeThatWasStoppedInGoodOrderNeedsAnOrderToStartWithoutAWitnessOffice(t *testing.T) {
+func TestOfficeThatWasStoppedInGoodOrderNeedsAnOrderToStartWithoutAKeeperOffice(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		g := newGroup(t, 1, size)
 		g.commit("a")
 		g.Run(time.Second)
 		g.stopInTurn()
-		cutPower(g.witnesses[:size]...)
+		cutPower(g.keepers[:size]...)
 		start(g.machines...)
 		g.expectStall(awaitsReading, 0, 1, 2)
-		g.leaveOut(g.witnesses[0], g.machines...)
+		g.leaveOut(g.keepers[0], g.machines...)
 		g.expectService(2 * time.Second)
 	}
 }
 
-// The office goes on after its backup. The only witness office with its last entry is then away, and the others may have an earlier one to give.
+// The office goes on after its backup. The only keeper office with its last entry is then away, and the others may have an earlier one to give.
 func TestRestoreOfAColdBackupIsNoticed(t *testing.T) {
 	for _, othersHaveMore := range []bool{true, false} {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
 		g.Run(time.Second)
 		g.stopInTurn()
-		restore, forget := backUp(g.machines...), backUp(g.witnesses[3:]...)
+		restore, forget := backUp(g.machines...), backUp(g.keepers[3:]...)
 		start(g.machines...)
 		g.commit("b")
 		g.Run(15 * time.Second)
 		mend := g.commitAtFirstKeeper("saved")
-		if cutPower(g.witnesses[:3]...); !othersHaveMore {
+		if cutPower(g.keepers[:3]...); !othersHaveMore {
 			forget()
 		}
 		restore()
 		mend()
 		g.expectStall(awaitsReading, 0, 1, 2)
-		start(g.witnesses...)
+		start(g.keepers...)
 		g.expectRebuild(3 * time.Second)
 	}
 }
 
-// Every witness answers, and one of their offices gets no claim.
+// Every keeper answers, and one of their offices gets no claim.
 func TestWholeRestartWaitsUntilAReadingHoldsItsClaim(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
@@ -64,7 +64,7 @@ func TestWholeRestartWaitsUntilAReadingHoldsItsClaim(t *testing.T) {
 	g.stopInTurn()
 	g.Drop = func(e world.Event) bool {
 		const kindAsk = 1
-		return e.Message == host.KindWitness && e.Body[1] != kindAsk && isFor(e, g.witnesses[3:6])
+		return e.Message == host.KindKeeper && e.Body[1] != kindAsk && isFor(e, g.keepers[3:6])
 	}
 	start(g.machines...)
 	g.expectStall("")
@@ -72,7 +72,7 @@ func TestWholeRestartWaitsUntilAReadingHoldsItsClaim(t *testing.T) {
 	g.expectService(2 * time.Second)
 }
 
-// No witness knows of a term beyond that of the last copy.
+// No keeper knows of a term beyond that of the last copy.
 func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
@@ -91,7 +91,7 @@ func TestBackupsOfOneReplicaAtATimeAreNoRest(t *testing.T) {
 	}
 	mend := g.commitAtFirstKeeper("saved")
 	mend()
-	cutPower(slices.Concat(g.machines, g.witnesses[:3])...)
+	cutPower(slices.Concat(g.machines, g.keepers[:3])...)
 	for _, restore := range restores {
 		restore()
 	}
@@ -126,7 +126,7 @@ func restWithAListOnOneDisk(_ *testing.T, g *group, near, far []*world.Machine) 
 	g.expectStall("waiting to hear that its disk is not old", 0, 1, 2)
 }
 
-// Replica 2 is cut off while the others are copied and go on. It hears of their term from a witness, and is copied then.
+// Replica 2 is cut off while the others are copied and go on. It hears of their term from a keeper, and is copied then.
 func TestTermThatARestingReplicaHadOnlyHeardOfIsNoExcuse(t *testing.T) {
 	eachHalf(t, restInAHeardOfTerm)
 }
@@ -140,7 +140,7 @@ func restInAHeardOfTerm(_ *testing.T, g *group, near, far []*world.Machine) {
 	restore := backUp(g.machines[:2]...)
 	g.Drop = func(e world.Event) bool {
 		const kindTell = 2
-		return e.Message == host.KindWitness && e.Body[1] == kindTell && isFor(e, far)
+		return e.Message == host.KindKeeper && e.Body[1] == kindTell && isFor(e, far)
 	}
 	start(g.machines[:2]...)
 	g.commitThrough(near, "saved")
@@ -174,8 +174,8 @@ func TestOfficeThatWasStoppedWhileItWroteStartsAgain(t *testing.T) {
 	g.propose(0, "b")
 	g.Run(100 * time.Millisecond)
 	g.stopInTurn()
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	start(g.machines...)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.expectService(2 * time.Second)
 }

@@ -26,8 +26,8 @@ func TestStartWaitsForAKeeperThatMayHaveBeenTakenBack(t *testing.T) {
 // order. The first comes back, and has the only copy that outlives the loss. It is silent then, and the others answer again.
 func restoreToBeforeAReturn(t *testing.T, keepers int, how string) {
 	g := newGroupIn(t, 1, withTwoToFourKeepers[keepers-2])
-	n := len(g.witnesses)
-	first, others, last := g.witnesses[:3], g.witnesses[3:n-3], g.witnesses[n-3:]
+	n := len(g.keepers)
+	first, others, last := g.keepers[:3], g.keepers[3:n-3], g.keepers[n-3:]
 	g.commit("a")
 	cutPower(first...)
 	g.keepBusy(5 * time.Second)
@@ -56,11 +56,11 @@ func restoreToBeforeAReturn(t *testing.T, keepers int, how string) {
 
 // The keeper that is left restarts while the office is idle, and is found current before the office loses its power.
 func TestStartSkipsALeftOutKeeperOnTheWordOfOneThatWasAssured(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.keepBusy(5 * time.Second)
-	for _, m := range g.witnesses[3:] {
+	for _, m := range g.keepers[3:] {
 		m.Kill()
 		m.Start()
 	}
@@ -72,7 +72,7 @@ func TestStartSkipsALeftOutKeeperOnTheWordOfOneThatWasAssured(t *testing.T) {
 // One of three offices is dead. The second restarts, and so does the third as soon as the second is ready.
 func TestKeeperIsAssuredByTheTimeThatItIsReady(t *testing.T) {
 	for seed := range uint64(10) {
-		groups, offices := startEveryOffice(t, world.New(seed, federationtest.Opens), twoWitnessOffices)
+		groups, offices := startEveryOffice(t, world.New(seed, federationtest.Opens), twoKeeperOffices)
 		g, last := groups[0], groups[2]
 		g.Run(5 * time.Second)
 		for _, m := range offices[1] {
@@ -92,9 +92,9 @@ func TestKeeperIsAssuredByTheTimeThatItIsReady(t *testing.T) {
 
 // The restored keeper hears the leader, and none of the entries that it has lost get through.
 func TestRestoredKeeperIsNotAssuredBeforeItIsRefilled(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	first, last := g.witnesses[:3], g.witnesses[3:]
+	first, last := g.keepers[:3], g.keepers[3:]
 	cutPower(first...)
 	g.keepBusy(5 * time.Second)
 	restore, restoreKeeper := backUp(g.machines...), backUp(last...)
@@ -115,12 +115,12 @@ func (g *group) thinLineTo(keepers []*world.Machine) {
 
 // A keeper that answers can take the second copy, so only the officials may give that up.
 func TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	g.thinLineTo(g.witnesses[:3])
+	g.thinLineTo(g.keepers[:3])
 	g.propose(0, largeEntry)
 	g.expectStall("Keepers in [M1] take entries too slowly", 0)
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.await("the commit", time.Second, func() bool { return g.isCommitted(largeEntry) })
 	for range 20 {
 		before := len(g.committed)
@@ -135,14 +135,14 @@ func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
 	for _, f := range withTwoToFourKeepers[:2] {
 		g := newGroupIn(t, 1, f)
 		g.commit("a")
-		g.thinLineTo(g.witnesses[:3])
-		if len(g.witnesses) > 6 {
+		g.thinLineTo(g.keepers[:3])
+		if len(g.keepers) > 6 {
 			g.commit(largeEntry)
 		} else { // the office waits for the second of two keepers
 			g.propose(0, largeEntry)
 		}
 		g.keepBusy(15 * time.Second)
-		cutPower(g.witnesses[3:6]...)
+		cutPower(g.keepers[3:6]...)
 		g.Drop = nil
 		g.expectService(time.Second)
 	}
@@ -151,8 +151,8 @@ func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
 // The order's leap of terms is no row of fruitless elections. One replica of that keeper answers only once the first has begun.
 func TestOrderOverlooksNoKeeperThatAnswersInTheElection(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, 0)
-	cutPower(g.witnesses[1:3]...)
-	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.witnesses[0])
+	cutPower(g.keepers[1:3]...)
+	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.keepers[0])
 }
 
 // The entry's one keeper is dark, and two replicas of the other are restored.
@@ -160,31 +160,31 @@ func TestOrderOverlooksNoReplicaOfAnotherKeeper(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(15 * time.Second)
-	restore, mend := backUp(slices.Concat(g.machines, g.witnesses[1:3])...), g.sever(g.machines, g.witnesses[6:])
+	restore, mend := backUp(slices.Concat(g.machines, g.keepers[1:3])...), g.sever(g.machines, g.keepers[6:])
 	g.commit("saved")
 	cutPower(g.machines...)
 	mend()
-	cutPower(g.witnesses[3:6]...)
-	g.sever(g.witnesses[:1], g.witnesses[1:3])
-	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.witnesses[3])
+	cutPower(g.keepers[3:6]...)
+	g.sever(g.keepers[:1], g.keepers[1:3])
+	g.restoreByOrderWhileTheFirstKeeperIsLate(restore, g.keepers[3])
 }
 
 func (g *group) restoreByOrderWhileTheFirstKeeperIsLate(restore func(), skipped *world.Machine) {
-	for _, m := range g.witnesses[3:] {
+	for _, m := range g.keepers[3:] {
 		m.Lag = 20 * time.Millisecond
 	}
 	answers := false
 	g.Drop = func(e world.Event) bool {
 		answer, _ := keeperMessage[keeper.Answer](e)
 		answers = answers || answer.Report != nil
-		return e.Machine == g.witnesses[0].ID && !answers
+		return e.Machine == g.keepers[0].ID && !answers
 	}
 	restore()
 	for i := range g.machines {
 		g.node(i).due = 0 // the order lets it be ready without the entry
 	}
 	_, _ = g.order(skipped, g.machines...)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(10 * time.Second)
 }
 
@@ -192,15 +192,15 @@ func (g *group) restoreByOrderWhileTheFirstKeeperIsLate(restore func(), skipped 
 func TestKeeperOnAThinLineIsNamedAndCanBeLeftOutByOrder(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[3:6]...)
+	cutPower(g.keepers[3:6]...)
 	g.keepBusy(5 * time.Second)
-	g.thinLineTo(g.witnesses[:3])
+	g.thinLineTo(g.keepers[:3])
 	g.propose(0, largeEntry)
 	g.expectStall("Keepers in [M1] take entries too slowly", 0)
 	if g.machines[0].Turn(g.node(0).LineIsBusy); !g.says("the silent ones are in the offices [M2]") {
 		t.Errorf("it says %+v", g.node(0).Status())
 	}
-	g.leaveOut(g.witnesses[0], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.expectService(time.Second)
 }
 
@@ -213,7 +213,7 @@ func TestKeepersComeAndGo(t *testing.T) {
 	}
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		g := newGroupIn(t, seed, withTwoToFourKeepers[seed%3])
-		keepers := slices.Collect(slices.Chunk(g.witnesses, 3))
+		keepers := slices.Collect(slices.Chunk(g.keepers, 3))
 		g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 		g.commit("a")
 		how := world.Pick(g.World, slices.Sorted(maps.Keys(losses)))
@@ -250,12 +250,12 @@ func TestKeepersComeAndGo(t *testing.T) {
 
 // In the first outage the followers have called that keeper in vain, and never since.
 func TestSecondOutageOfAKeeperUnseatsNoLeader(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
 	for range 3 {
-		cutPower(g.witnesses[:3]...)
+		cutPower(g.keepers[:3]...)
 		g.keepBusy(5 * time.Second)
-		start(g.witnesses[:3]...)
+		start(g.keepers[:3]...)
 		g.keepBusy(5 * time.Second)
 	}
 	if len(g.leaders) != 1 {

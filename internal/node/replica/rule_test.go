@@ -28,14 +28,14 @@ func (g *group) sever(some, others []*world.Machine) (mend func()) {
 	}
 }
 
-// The third replica has run all along, and is behind. The witnesses are out of reach at first.
+// The third replica has run all along, and is behind. The keepers are out of reach at first.
 func TestRestoredMajorityDoesNotTrustARunningPeer(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.Run(time.Second)
 	back, restore := g.machines[2].Isolate(), backUp(g.machines[:2]...)
 	g.commit("saved")
-	mend := g.sever(g.machines, g.witnesses)
+	mend := g.sever(g.machines, g.keepers)
 	restore()
 	back()
 	g.expectStall("waiting to hear that its disk is not old", 0, 1)
@@ -49,7 +49,7 @@ func TestOneOldDiskInEveryOfficeForksNothing(t *testing.T) {
 	g.commit("a")
 	g.Run(time.Second)
 	var numbered [3][]*world.Machine
-	for _, m := range slices.Concat(g.machines, g.witnesses) {
+	for _, m := range slices.Concat(g.machines, g.keepers) {
 		numbered[m.ID.Replica] = append(numbered[m.ID.Replica], m)
 	}
 	rewind, mend := backUp(numbered[1]...), g.sever(numbered[2], g.machines[:2])
@@ -99,10 +99,10 @@ func TestPowerCutAfterWhichAnyMinorityStaysDown(t *testing.T) {
 	}
 }
 
-func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
+func TestOfficeRestartsWithoutAKeeperOfficeThatItHasLeftOut(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	gone := g.witnesses[:3]
+	gone := g.keepers[:3]
 	cutPower(gone...)
 	g.keepBusy(5 * time.Second)
 	cutPower(g.machines...)
@@ -110,7 +110,7 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 	g.expectService(3 * time.Second)
 
 	// Until it is taken back, a note that it alone holds would be lost to a restore.
-	restore, mend := backUp(g.machines...), g.sever(g.machines, g.witnesses[3:])
+	restore, mend := backUp(g.machines...), g.sever(g.machines, g.keepers[3:])
 	start(gone...)
 	g.propose(g.leader(), "b")
 	g.expectStall("stalled", g.leader())
@@ -125,8 +125,8 @@ func TestOfficeRestartsWithoutAWitnessOfficeThatItHasLeftOut(t *testing.T) {
 	g.expectRebuild(3 * time.Second)
 }
 
-// Replica 0 has a vote of replica 1 for a high term, which no witness has heard of. Replica 1 then loses its
-// disk, and goes on with replica 2 in a lower term. Replica 0 reaches only witnesses that hear of no entry.
+// Replica 0 has a vote of replica 1 for a high term, which no keeper has heard of. Replica 1 then loses its
+// disk, and goes on with replica 2 in a lower term. Replica 0 reaches only keepers that hear of no entry.
 func TestVoteOfADeadProcessElectsNobodyBehindAFence(t *testing.T) { eachHalf(t, standBehindAFence) }
 
 func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
@@ -143,7 +143,7 @@ func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 		return m.GetType() == pb.MsgPreVote && e.Machine.Replica != 0 || votes == 0 && m.GetType() == pb.MsgHeartbeatResp
 	}
 	g.await("the first vote", time.Minute, func() bool { return votes == 1 })
-	dark := g.sever(g.machines, g.witnesses)
+	dark := g.sever(g.machines, g.keepers)
 	g.await("a high term", time.Minute, func() bool { return votes == 6 })
 	g.Run(10 * time.Millisecond)
 	back := g.machines[0].Isolate()
@@ -153,7 +153,7 @@ func standBehindAFence(t *testing.T, g *group, near, far []*world.Machine) {
 	mend := g.cutOff(0, 2)
 	g.Drop = func(e world.Event) bool {
 		const kindTell = 2
-		return e.Message == host.KindWitness && e.Body[1] == kindTell && e.Machine.Replica != 0 && isFor(e, near)
+		return e.Message == host.KindKeeper && e.Body[1] == kindTell && e.Machine.Replica != 0 && isFor(e, near)
 	}
 	rewind()
 	g.commitThrough(far, "saved")
@@ -229,12 +229,12 @@ func TestOneOfTwoTwinsThatStartTogetherGoesOn(t *testing.T) {
 	}
 }
 
-func TestLeaderThatReachesNoWitnessHandsOver(t *testing.T) {
+func TestLeaderThatReachesNoKeeperHandsOver(t *testing.T) {
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
 		g.commit("a")
 		cut := 1 + int(seed%4)/2 // the next in turn may be no better off
-		g.sever(g.machines[:cut], g.witnesses)
+		g.sever(g.machines[:cut], g.keepers)
 		if len(g.machines) == 5 {
 			g.machines[4].Kill()
 		}
@@ -266,11 +266,11 @@ func TestLeaderWhoseEntriesCannotLeaveHandsOver(t *testing.T) {
 	}
 }
 
-func TestCandidateThatReachesNoWitnessHandsOver(t *testing.T) {
+func TestCandidateThatReachesNoKeeperHandsOver(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.settle()
-	g.sever(g.machines[1:2], g.witnesses)
+	g.sever(g.machines[1:2], g.keepers)
 	g.machines[0].Kill()
 	g.expectService(5 * time.Second)
 }
@@ -279,11 +279,11 @@ func TestCandidateThatReachesNoWitnessHandsOver(t *testing.T) {
 func TestOfficeThatIsCutOffWholeKeepsItsLeader(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	mend := g.sever(g.machines, g.witnesses)
+	mend := g.sever(g.machines, g.keepers)
 	g.keepBusy(20 * time.Second)
 	mend()
 	g.commit("a")
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		m.Lag = 2 * time.Second
 	}
 	if g.keepBusy(30 * time.Second); len(g.leaders) != 1 {
@@ -317,7 +317,7 @@ func TestCopyOverASlowLinkSendsEachEntryOnce(t *testing.T) {
 }
 
 // One replica stays down after a power cut, so the office has never agreed on a time, and one of its two clocks is wrong.
-func TestWitnessesSayWhichOfTwoClocksIsRight(t *testing.T) {
+func TestKeepersSayWhichOfTwoClocksIsRight(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, -3 * time.Second, 3 * time.Second, time.Hour} {
 		for wrong := range 2 {
 			g := newGroup(t, 1, 3)
@@ -338,7 +338,7 @@ func TestWitnessesSayWhichOfTwoClocksIsRight(t *testing.T) {
 func TestLateMessagesDoNotSetTheClockBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	cutPower(g.witnesses...)
+	cutPower(g.keepers...)
 	var delay time.Duration
 	g.Drop = func(e world.Event) bool {
 		if e.Peer != g.machines[0].ID {
@@ -394,37 +394,37 @@ func TestLeaderThatFailsStepByStepLeavesASoundMajority(t *testing.T) {
 	for gap := time.Duration(0); gap < 6*time.Second; gap += 400 * time.Millisecond {
 		g := newGroup(t, 1, 3)
 		g.commit("a")
-		g.sever(g.machines[:1], append(g.witnesses[:9:9], g.machines[2]))
+		g.sever(g.machines[:1], append(g.keepers[:9:9], g.machines[2]))
 		g.keepBusy(gap)
 		g.machines[0].CutPower()
 		g.expectService(5 * time.Second)
 	}
 }
 
-// Every witness office lacks a replica, so those are left out. They come back, and others go.
-func TestWitnessThatIsLeftOutHoldsNoNote(t *testing.T) {
+// Every keeper office lacks a replica, so those are left out. They come back, and others go.
+func TestKeeperThatIsLeftOutHoldsNoNote(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(g.minorities()...)
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[1], g.witnesses[5], g.witnesses[6])
+	cutPower(g.keepers[1], g.keepers[5], g.keepers[6])
 	start(g.minorities()...)
 	g.propose(0, "b")
 	g.expectStall("stalled", 0)
-	start(g.witnesses[1])
+	start(g.keepers[1])
 	g.keepBusy(2 * time.Second)
-	cutPower(g.witnesses[1])
+	cutPower(g.keepers[1])
 	g.expectService(time.Second)
 }
 
-// Every office lacks a replica. In one witness office after another, that one comes back just as a second fails.
-func TestWitnessThatComesBackMakesAMajority(t *testing.T) {
+// Every office lacks a replica. In one keeper office after another, that one comes back just as a second fails.
+func TestKeeperThatComesBackMakesAMajority(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	cutPower(append(g.minorities(), g.machines[2])...)
 	g.keepBusy(5 * time.Second)
 	for i, second := range []int{1, 5, 6} {
-		cutPower(g.witnesses[second])
+		cutPower(g.keepers[second])
 		start(g.minorities()[i])
 		g.expectService(time.Second)
 		g.keepBusy(4 * time.Second)
@@ -434,20 +434,20 @@ func TestWitnessThatComesBackMakesAMajority(t *testing.T) {
 	g.expectService(3 * time.Second)
 }
 
-// One witness office is gone, another lacks a replica, and a machine stays down after a power cut.
+// One keeper office is gone, another lacks a replica, and a machine stays down after a power cut.
 func TestOfficeThatLacksAReplicaNeedsNothingOfAnOfficeThatItHasLeftOut(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.witnesses[:4]...)
+	cutPower(g.keepers[:4]...)
 	g.keepBusy(5 * time.Second)
 	cutPower(g.machines...)
 	start(g.machines[1:]...)
 	g.expectService(3 * time.Second)
 }
 
-// Only replicas 0 and 1, and some witnesses, hear of an entry. Then each 0 is away, each 1 is put back
-// to before it, and so is the whole of the first witness office.
-func TestEntryOutlivesTheRestoreOfAWitnessOffice(t *testing.T) {
+// Only replicas 0 and 1, and some keepers, hear of an entry. Then each 0 is away, each 1 is put back
+// to before it, and so is the whole of the first keeper office.
+func TestEntryOutlivesTheRestoreOfAKeeperOffice(t *testing.T) {
 	for name, c := range map[string]struct {
 		deaf, away, old []int
 		counts          bool
@@ -460,37 +460,37 @@ func TestEntryOutlivesTheRestoreOfAWitnessOffice(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.commit("a")
 			g.Run(time.Second)
-			witnesses := func(places []int) (machines []*world.Machine) {
+			keepers := func(places []int) (machines []*world.Machine) {
 				for _, i := range places {
-					machines = append(machines, g.witnesses[i])
+					machines = append(machines, g.keepers[i])
 				}
 				return machines
 			}
-			restore := backUp(slices.Concat(g.machines[1:2], g.witnesses[:3], witnesses(c.old))...)
-			mend := g.sever(g.machines[:2], append(witnesses(c.deaf), g.machines[2]))
+			restore := backUp(slices.Concat(g.machines[1:2], g.keepers[:3], keepers(c.old))...)
+			mend := g.sever(g.machines[:2], append(keepers(c.deaf), g.machines[2]))
 			g.propose(0, "saved")
 			g.Run(100 * time.Millisecond)
 			back := g.machines[0].Isolate()
-			cutPower(witnesses(c.away)...)
+			cutPower(keepers(c.away)...)
 			restore()
 			mend()
 			if g.keepBusy(10 * time.Second); g.isCommitted("saved") != c.counts {
 				t.Errorf("that the entry has counted is %v", !c.counts)
 			}
 			back()
-			start(g.witnesses...)
+			start(g.keepers...)
 			g.expectService(10 * time.Second)
 		})
 	}
 }
 
-// The office has left out a witness office, and lacks replica 2. The witness office comes back as another is cut off.
-// Then replica 0 is away, and replica 1 and the third witness office are restored. Those who answer now look just as
+// The office has left out a keeper office, and lacks replica 2. The keeper office comes back as another is cut off.
+// Then replica 0 is away, and replica 1 and the third keeper office are restored. Those who answer now look just as
 // after a power cut, so they go on, and must not have lost an entry that counted.
-func TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout(t *testing.T) {
+func TestEntryDoesNotCountOnAKeeperOfficeThatARestartDoesWithout(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	returning, cutOff, third := g.witnesses[:3], g.witnesses[3:6], g.witnesses[6:]
+	returning, cutOff, third := g.keepers[:3], g.keepers[3:6], g.keepers[6:]
 	cutPower(returning...)
 	g.keepBusy(10 * time.Second)
 	g.settle()
@@ -512,12 +512,12 @@ func TestEntryDoesNotCountOnAWitnessOfficeThatARestartDoesWithout(t *testing.T) 
 	}
 }
 
-// One of two witness offices is all that is left, and the leader's uplink fails.
-func TestWholeOfficeNeedsOneOfTwoWitnessOfficesAndAMajorityBoth(t *testing.T) {
-	g := newGroupIn(t, 1, twoWitnessOffices)
+// One of two keeper offices is all that is left, and the leader's uplink fails.
+func TestWholeOfficeNeedsOneOfTwoKeeperOfficesAndAMajorityBoth(t *testing.T) {
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.witnesses[:3]...)
-	g.sever(g.machines[:1], g.witnesses)
+	cutPower(g.keepers[:3]...)
+	g.sever(g.machines[:1], g.keepers)
 	g.keepBusy(5 * time.Second)
 	g.commit("b")
 	g.machines[g.awaitLeader()].Kill()
@@ -530,12 +530,12 @@ func TestLeaderThatLacksAFollowerHandsOverToOneThatReachesTwoOffices(t *testing.
 	g := newGroup(t, 1, 3)
 	g.commit("a")
 	g.machines[2].Kill()
-	g.sever(g.machines[:1], g.witnesses[3:])
+	g.sever(g.machines[:1], g.keepers[3:])
 	g.propose(0, "b")
 	g.await("a commit", 5*time.Second, func() bool { return g.isCommitted("b") })
 }
 
-func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
+func TestOfficeSaysAtOnceThatKeepersHaveGoneDuringItsStart(t *testing.T) {
 	for gone := 2; gone <= 3; gone++ {
 		g := newGroup(t, 1, 3)
 		g.machines[2].Kill()
@@ -548,15 +548,15 @@ func TestOfficeSaysAtOnceThatWitnessesHaveGoneDuringItsStart(t *testing.T) {
 }
 
 // It has read them, and one fails before the election.
-func TestOfficeSaysAtOnceThatItCannotReadItsWitnessesAgain(t *testing.T) {
+func TestOfficeSaysAtOnceThatItCannotReadItsKeepersAgain(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	g.witnesses[0].Kill()
+	g.keepers[0].Kill()
 	g.keepBusy(5 * time.Second)
 	cutPower(g.machines...)
 	start(g.machines[:2]...)
 	g.Run(100 * time.Millisecond)
-	g.witnesses[3].Kill()
+	g.keepers[3].Kill()
 	if g.Run(4800 * time.Millisecond); !g.says("keepers answer") {
 		t.Errorf("replica 0 says %+v", g.node(0).Status())
 	}
@@ -657,31 +657,31 @@ func TestLeaderDoesNotCountForOneProcessWhatAnotherAcknowledged(t *testing.T) {
 	g.await("the twin", 2*time.Second, func() bool { return statusOf(twin.Program()).Ready }) // before the leader misses its majority
 }
 
-// The office is idle, and has not noticed that the first witness has lost power when the second restarts.
-func TestNoWitnessIsLeftOutThatTheOfficeNeeds(t *testing.T) {
+// The office is idle, and has not noticed that the first keeper has lost power when the second restarts.
+func TestNoKeeperIsLeftOutThatTheOfficeNeeds(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	g.witnesses[1].Kill() // while other offices are there in full
+	g.keepers[1].Kill() // while other offices are there in full
 	g.Run(5 * time.Second)
-	cutPower(g.witnesses[0], g.witnesses[3], g.witnesses[6])
-	start(g.witnesses[1])
+	cutPower(g.keepers[0], g.keepers[3], g.keepers[6])
+	start(g.keepers[1])
 	g.expectService(time.Second)
 
 	g = newGroup(t, 1, 3)
 	g.settle()
-	g.witnesses[0].CutPower()
-	for _, m := range []*world.Machine{g.witnesses[1], g.witnesses[3], g.witnesses[6]} {
+	g.keepers[0].CutPower()
+	for _, m := range []*world.Machine{g.keepers[1], g.keepers[3], g.keepers[6]} {
 		m.Kill()
 	}
 	g.Run(10 * time.Second)
-	start(g.witnesses[1])
+	start(g.keepers[1])
 	g.expectService(time.Second)
 }
 
 func TestLeaderWhoseOwnTransfersFillItsLineDoesNotHandOver(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	g.sever(g.machines[:1], g.witnesses)
+	g.sever(g.machines[:1], g.keepers)
 	for range 20 {
 		g.machines[0].Turn(g.node(0).LineIsBusy)
 		g.keepBusy(time.Second)

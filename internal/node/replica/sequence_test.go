@@ -8,21 +8,21 @@ import (
 	"referendum/internal/node/replica"
 )
 
-var fourWitnessOffices = newFederation(5, 3)
+var fourKeeperOffices = newFederation(5, 3)
 
 // TestCutsAndKillsEndInQuickElections plays the faults that strike the town in scenarios/faults/stale-line-note.json.
 // There, each waits for a leader, so one slow election pushes the last of them into the close.
 func TestCutsAndKillsEndInQuickElections(t *testing.T) {
 	const ms = time.Millisecond
-	const limit = 1300 * ms // the longest pause between two campaigns, and three round trips to the witnesses
+	const limit = 1300 * ms // the longest pause between two campaigns, and three round trips to the keepers
 	seeds.Each(t, func(t *testing.T, seed uint64) {
-		g := newGroupIn(t, seed, fourWitnessOffices)
+		g := newGroupIn(t, seed, fourKeeperOffices)
 		if *trace {
 			g.Trace(t.Output())
 		}
 		g.Weather.Message = world.Delay{Min: ms / 10, Max: time.Duration(1+seed%3*4) * ms}
 		g.Weather.Work.Max = time.Duration(2+seed%2*18) * ms
-		for _, m := range g.witnesses {
+		for _, m := range g.keepers {
 			m.Lag = 40 * ms
 		}
 		g.settle()

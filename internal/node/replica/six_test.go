@@ -18,7 +18,7 @@ var sixKeepers = newFederation(6, 3)
 
 func newGroupOfSix(t *testing.T, seed uint64) (_ *group, keepers [][]*world.Machine) {
 	g := newGroupIn(t, seed, sixKeepers)
-	keepers = slices.Collect(slices.Chunk(g.witnesses, 3))
+	keepers = slices.Collect(slices.Chunk(g.keepers, 3))
 	g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	g.commit("a")
 	return g, keepers
@@ -117,7 +117,7 @@ func TestRestoreToBeforeAnOrderLosesNothing(t *testing.T) {
 	mend()
 	restore()
 	g.expectStall(awaitsReading, 0, 1, 2)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(3 * time.Second)
 }
 
@@ -126,7 +126,7 @@ func TestNoReplicaAdvisesAnOrderWhileNoKeeperIsWhole(t *testing.T) {
 	g.commit("a")
 	cutPower(g.minorities()...)
 	g.keepBusy(5 * time.Second)
-	cutPower(g.witnesses[:3]...)
+	cutPower(g.keepers[:3]...)
 	g.propose(0, "b")
 	g.expectStall("No order helps", 0, 1, 2)
 	g.restart()
@@ -148,7 +148,7 @@ func TestSlowReplicaInEveryKeeperDelaysNoEntry(t *testing.T) {
 
 func TestFederationComesBackFromABlackoutWithoutTwoKeepers(t *testing.T) {
 	g, keepers := newGroupOfSix(t, 1)
-	cutPower(slices.Concat(g.machines, g.witnesses)...)
+	cutPower(slices.Concat(g.machines, g.keepers)...)
 	start(slices.Concat(g.machines, keepers[2][1:], slices.Concat(keepers[3:]...))...)
 	g.expectRebuild(3 * time.Second)
 }
@@ -188,7 +188,7 @@ func TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft(t *testing.T) {
 	g.propose(g.leader(), "b")
 	g.expectStall("referendum leave-out", g.leader())
 
-	start(g.witnesses...)
+	start(g.keepers...)
 	if g.keepBusy(5 * time.Second); len(g.node(g.leader()).LeftOut()) > 0 {
 		t.Errorf("the log still leaves out %v", g.node(g.leader()).LeftOut())
 	}
@@ -232,7 +232,7 @@ func TestJointLossAmongSixKeepers(t *testing.T) {
 			strikes = append(strikes, losses[world.Pick(g.World, kinds)](g, g.machines))
 			keeperStrikes = append(keeperStrikes, losses[world.Pick(g.World, kinds)](g, keepers[0]))
 			_, mend := g.severSome(keepers)
-			if m := world.Pick(g.World, slices.Concat(g.machines, g.machines, g.witnesses)); g.Chance(0.7) {
+			if m := world.Pick(g.World, slices.Concat(g.machines, g.machines, g.keepers)); g.Chance(0.7) {
 				m.Kill()
 				g.After(g.Between(0, 2*time.Second), m.Start)
 			}
@@ -264,13 +264,13 @@ func numbered(machines []*world.Machine, replica int) []*world.Machine {
 func TestOneOldDiskInEveryKeeperHidesNoRestoreOfTheOffice(t *testing.T) {
 	g, _ := newGroupOfSix(t, 1)
 	g.Run(15 * time.Second)
-	restore, mend := backUp(slices.Concat(g.machines, numbered(g.witnesses, 1))...), g.sever(g.machines, numbered(g.witnesses, 2))
+	restore, mend := backUp(slices.Concat(g.machines, numbered(g.keepers, 1))...), g.sever(g.machines, numbered(g.keepers, 2))
 	g.commit("saved")
-	cutPower(numbered(g.witnesses, 0)...)
+	cutPower(numbered(g.keepers, 0)...)
 	restore()
 	mend()
 	g.expectStall(awaitsReading, 0, 1, 2)
-	start(g.witnesses...)
+	start(g.keepers...)
 	g.expectRebuild(3 * time.Second)
 }
 
@@ -281,7 +281,7 @@ func TestReplacedMachinesAreNotElectedPastAnEntryAtFourOfSixKeepers(t *testing.T
 	g.Run(15 * time.Second)
 	old, shared := g.machines, slices.Concat(keepers[2], keepers[3])
 	deaf := slices.Concat(keepers[0], keepers[1], numbered(shared, 2))
-	mend := g.sever(old, g.witnesses)
+	mend := g.sever(old, g.keepers)
 	g.machines = g.Replace(old)
 	g.sever(old, g.machines)
 	g.Drop = func(e world.Event) bool {

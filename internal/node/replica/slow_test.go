@@ -18,8 +18,8 @@ func TestSlowDisksElectALeader(t *testing.T) {
 		"the first follower": func(g *group) []*world.Machine { return g.machines[1:2] },
 		"the last followers": func(g *group) []*world.Machine { return g.machines[2:] },
 		"the office":         func(g *group) []*world.Machine { return g.machines },
-		"the witnesses":      func(g *group) []*world.Machine { return g.witnesses },
-		"everybody":          func(g *group) []*world.Machine { return slices.Concat(g.machines, g.witnesses) },
+		"the keepers":        func(g *group) []*world.Machine { return g.keepers },
+		"everybody":          func(g *group) []*world.Machine { return slices.Concat(g.machines, g.keepers) },
 	}
 	faults := map[string]func(*group){
 		"killed":  func(g *group) { g.machines[0].Kill() },
@@ -86,8 +86,8 @@ func TestHungDiskHoldsUpNoElectionOnceAnotherReplicaIsBack(t *testing.T) {
 	}
 }
 
-// The witnesses are always syncing other offices' notes, so each answers only once in a long while, and never with the others.
-func TestBusyWitnessesWithSlowDisksAreEnoughForAFence(t *testing.T) {
+// The keepers are always syncing other offices' notes, so each answers only once in a long while, and never with the others.
+func TestBusyKeepersWithSlowDisksAreEnoughForAFence(t *testing.T) {
 	w := world.New(1, federationtest.Opens)
 	groups, offices := startEveryOffice(t, w, federations[3])
 	for _, g := range groups {
@@ -111,7 +111,7 @@ func TestBusyWitnessesWithSlowDisksAreEnoughForAFence(t *testing.T) {
 	}
 }
 
-// With only one witness office in full, an election after a restart needs every vote.
+// With only one keeper office in full, an election after a restart needs every vote.
 func TestElectionThatNeedsEveryVoteWaitsForASlowOne(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")

@@ -13,8 +13,8 @@ import (
 	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/keeping"
 	"referendum/internal/node/replica"
-	"referendum/internal/node/witness"
 	"referendum/internal/timing"
 )
 
@@ -33,7 +33,7 @@ func TestStorm(t *testing.T) {
 }
 
 // TestStorm bounds that wait by its cause.
-func TestNoDefaultStormWaitsForASecondWitnessOffice(t *testing.T) {
+func TestNoDefaultStormWaitsForASecondKeeperOffice(t *testing.T) {
 	known.Bug(t, "restart-waits-for-witness-office", "(?s)a leader, with a minority of every office dead.*keepers answer")
 	for seed := range uint64(300) {
 		storm(t, 1+seed, false)
@@ -65,9 +65,9 @@ func stormIn(t *testing.T, g *group, mayNeedTwo bool) *group {
 	gap := world.Pick(g.World, []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second})
 	storm := g.NewStorm([][]*world.Machine{g.machines}, gap, statusOf)
 	storm.Worsen()
-	outside := g.NewStorm(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
+	outside := g.NewStorm(slices.Collect(slices.Chunk(g.keepers, len(g.machines))), gap*time.Duration(1+g.Rand.IntN(10)), statusOf)
 	outside.Worsen()
-	timeToLeaveOut := g.timeWorkWithoutDeadWitnesses()
+	timeToLeaveOut := g.timeWorkWithoutDeadKeepers()
 	backups := make([][]world.Image, len(g.machines))
 	for n := range 200 {
 		g.Run(g.Between(0, gap))
@@ -81,10 +81,10 @@ func stormIn(t *testing.T, g *group, mayNeedTwo bool) *group {
 	storm.End()
 	outside.End()
 	g.Run(5 * time.Second)
-	// An office needs one whole witness office, or two if it lacks a replica, until it has left out the dead witnesses.
+	// An office needs one whole keeper office, or two if it lacks a replica, until it has left out the dead keepers.
 	// So it may wait (restart-waits-for-witness-office), but only if it has had no time to leave them out.
-	whole := max(0, g.wholeWitnessOffices()-witness.Spare(1<<(len(g.witnesses)/len(g.machines))-1))
-	short := (whole == 0 || whole == 1 && lacksOne(g.machines) && mayNeedTwo) && timeToLeaveOut() < timing.LeaveOutWitness+2*timing.Heartbeat
+	whole := max(0, g.wholeKeeperOffices()-keeping.Spare(1<<(len(g.keepers)/len(g.machines))-1))
+	short := (whole == 0 || whole == 1 && lacksOne(g.machines) && mayNeedTwo) && timeToLeaveOut() < timing.LeaveOutKeeper+2*timing.Heartbeat
 	if !storm.Damaged() && !outside.Damaged() && g.leader() == replica.NoLeader && (!short || !g.says("keepers answer")) {
 		g.await("a leader, with a minority of every office dead", 0, func() bool { return false })
 	}
@@ -112,9 +112,9 @@ func (g *group) expectToGoOn() {
 	g.settle()
 }
 
-// timeWorkWithoutDeadWitnesses returns a function that gives the longest time in which one leader's
-// entries counted, after the last of the witnesses that are then dead had gone.
-func (g *group) timeWorkWithoutDeadWitnesses() func() time.Duration {
+// timeWorkWithoutDeadKeepers returns a function that gives the longest time in which one leader's
+// entries counted, after the last of the keepers that are then dead had gone.
+func (g *group) timeWorkWithoutDeadKeepers() func() time.Duration {
 	lastTurn := map[*world.Machine]time.Duration{}
 	var countedAt []time.Duration // by entry
 	g.AfterTurn = func(m *world.Machine) {
@@ -125,7 +125,7 @@ func (g *group) timeWorkWithoutDeadWitnesses() func() time.Duration {
 	}
 	return func() (longest time.Duration) {
 		var since time.Duration
-		for _, m := range g.witnesses {
+		for _, m := range g.keepers {
 			if m.Program() == nil {
 				since = max(since, lastTurn[m])
 			}
@@ -144,8 +144,8 @@ func lacksOne(office []*world.Machine) bool {
 	return slices.ContainsFunc(office, func(m *world.Machine) bool { return m.Program() == nil })
 }
 
-func (g *group) wholeWitnessOffices() int {
-	return len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.witnesses, len(g.machines))), lacksOne))
+func (g *group) wholeKeeperOffices() int {
+	return len(slices.DeleteFunc(slices.Collect(slices.Chunk(g.keepers, len(g.machines))), lacksOne))
 }
 
 // expectToOutliveARestore gives each replica one of its backups or an empty disk, all at once.

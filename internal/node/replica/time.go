@@ -8,7 +8,7 @@ import (
 )
 
 // keeperClockAge is how long a keeper's answer says anything about the time. An idle leader has a newer one by then.
-const keeperClockAge = timing.IdleWitnesses + lately
+const keeperClockAge = timing.IdleKeepers + lately
 
 // Clock returns the office's time, by which everything goes that cannot be undone. Its own clocks
 // move it only with the consent of other offices' clocks, as package clock describes.
@@ -31,7 +31,7 @@ func (r *Replica) Clock() (time.Time, bool) {
 	verdict := poll.Decide()
 	isOwn := verdict.Time.Equal(poll.Own)
 	if !isOwn && r.status.Leading {
-		r.callWitnesses(timing.Heartbeat)
+		r.callKeepers(timing.Heartbeat)
 	}
 	if verdict.Time.IsZero() {
 		return time.Time{}, false

@@ -28,7 +28,7 @@ func (g *group) replaceRunningMachines() {
 	}
 	for phase := range 3 {
 		var mends []func()
-		for office := range slices.Chunk(g.witnesses, 3) {
+		for office := range slices.Chunk(g.keepers, 3) {
 			mends = append(mends, g.sever(world.Pick(g.World, [][]*world.Machine{old, slices.Concat(fresh, kept), nil, nil}), office))
 		}
 		for n := range 1 + g.Rand.IntN(8) {

@@ -27,7 +27,7 @@ func (g *group) proposeUnhurried(data string) {
 func (g *group) countTells() *int {
 	messages := new(0)
 	g.Tap(func(e world.Event) {
-		if e.Kind == world.Sent && e.Message == host.KindWitness && isFor(e, g.witnesses) {
+		if e.Kind == world.Sent && e.Message == host.KindKeeper && isFor(e, g.keepers) {
 			*messages++
 		}
 	})
@@ -41,7 +41,7 @@ func TestUnhurriedEntrySharesTheNoteOfTheNext(t *testing.T) {
 	g.Run(time.Second)
 	g.commit("urgent")
 	if twoOffices := 6; *messages != twoOffices {
-		t.Errorf("the witnesses were sent %d messages", *messages)
+		t.Errorf("the keepers were sent %d messages", *messages)
 	}
 }
 
@@ -51,11 +51,11 @@ func TestUnhurriedEntriesShareOneNote(t *testing.T) {
 	const entries = 10
 	for i := range entries {
 		g.proposeUnhurried(fmt.Sprint(i))
-		g.Run(timing.Unwitnessed / entries)
+		g.Run(timing.Unkept / entries)
 	}
 	g.await("the last entry", timing.IdleHeartbeat, func() bool { return g.isCommitted(fmt.Sprint(entries - 1)) })
 	if twoOffices := 6; *messages != twoOffices {
-		t.Errorf("%d witnesses were sent %d messages", len(g.witnesses), *messages)
+		t.Errorf("%d keepers were sent %d messages", len(g.keepers), *messages)
 	}
 }
 
@@ -68,7 +68,7 @@ func TestUnhurriedEntryAddsNothingToTheHeartbeats(t *testing.T) {
 			t.Fatal("the leader sends an append")
 		}
 	})
-	g.Run(timing.Unwitnessed / 2)
+	g.Run(timing.Unkept / 2)
 }
 
 // The keepers hear of the first entry before any follower has synced the second.

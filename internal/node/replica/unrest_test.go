@@ -48,7 +48,7 @@ func (l *forger) raiseTermsFor(d time.Duration, lie pb.MessageType, peers int) {
 }
 
 func TestCaughtForkerGetsAVoteOnlyAsALastResort(t *testing.T) {
-	l := newForger(t, 1, fourWitnessOffices)
+	l := newForger(t, 1, fourKeeperOffices)
 	end := l.turn()
 	l.machines[2].Kill()
 	l.show(l.write(end, "one"), 1)

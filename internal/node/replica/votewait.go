@@ -37,15 +37,15 @@ func (r *Replica) awaitVotes() {
 	}
 }
 
-// waitOn begins the wait anew. A candidate may need a fence once its votes have come, and must then know which witnesses are there.
+// waitOn begins the wait anew. A candidate may need a fence once its votes have come, and must then know which keepers are there.
 func (r *Replica) waitOn() {
 	if r.role().state == raft.StateCandidate {
-		r.callWitnesses(timing.PeerDoubt)
+		r.callKeepers(timing.PeerDoubt)
 	}
 	r.beginVoteWait()
 }
 
-// awaitsLastVotes reports whether a candidate, which reaches too few witnesses to make do with its majority,
+// awaitsLastVotes reports whether a candidate, which reaches too few keepers to make do with its majority,
 // lacks only the votes of replicas that are syncing.
 func (r *Replica) awaitsLastVotes() bool {
 	if !r.hasMajority() {

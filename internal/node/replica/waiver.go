@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
@@ -16,7 +16,7 @@ type waivers struct {
 	givenFor uint64 // a term
 	givenAt  time.Duration
 	gotFor   uint64
-	got      witness.SignedAck
+	got      keeping.SignedAck
 }
 
 // giveWaiver ends each turn. A replica that has an order gives one for each term.
@@ -29,7 +29,7 @@ func (r *Replica) giveWaiver() {
 		return
 	}
 	r.waivers.givenFor, r.waivers.givenAt = r.role().term, r.host.Now()
-	waiver := witness.SignWaiver(r.signer, r.waivers.givenFor)
+	waiver := keeping.SignWaiver(r.signer, r.waivers.givenFor)
 	for to := range r.peers {
 		if r.isPeer(to) {
 			r.send(to, append(wire.AppendU64(r.header(to, kindWaiver), r.waivers.givenFor), waiver.Signature[:]...))
@@ -38,7 +38,7 @@ func (r *Replica) giveWaiver() {
 }
 
 func (r *Replica) receiveWaiver(from int, in *wire.Reader) error {
-	term, waiver := in.U64(), witness.SignedAck{Replica: from}
+	term, waiver := in.U64(), keeping.SignedAck{Replica: from}
 	in.Fill(waiver.Signature[:])
 	if err := in.Done(); err != nil || r.node == nil {
 		return err
@@ -50,7 +50,7 @@ func (r *Replica) receiveWaiver(from int, in *wire.Reader) error {
 }
 
 // waiver returns a peer's for the term in which this replica stands or leads, or nil.
-func (r *Replica) waiver() *witness.SignedAck {
+func (r *Replica) waiver() *keeping.SignedAck {
 	if r.waivers.gotFor != r.consent.term {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 // A walk takes an office through outages of its keepers, restarts and orders, and backs all up on the way.
 type walk struct {
 	*group
-	keepers   []*walker
+	walkers   []*walker
 	backups   []func() // of the office
 	lastEntry []byte   // that has counted, as the keepers have it
 }
@@ -31,14 +31,14 @@ type walker struct {
 func TestNoOrderLosesWhatAnUnnamedKeeperHolds(t *testing.T) {
 	seeds.Each(t, func(t *testing.T, seed uint64) {
 		w := newWalk(t, seed)
-		w.toggle(world.Pick(w.World, w.keepers))
+		w.toggle(world.Pick(w.World, w.walkers))
 		w.work()
 		w.backUpAll()
 		for range w.Rand.IntN(6) {
 			w.step()
 			w.work()
 		}
-		for _, k := range w.keepers {
+		for _, k := range w.walkers {
 			if k.mend != nil && w.Chance(0.7) {
 				w.toggle(k)
 			}
@@ -50,8 +50,8 @@ func TestNoOrderLosesWhatAnUnnamedKeeperHolds(t *testing.T) {
 
 func newWalk(t *testing.T, seed uint64) *walk {
 	w := &walk{group: newGroupIn(t, seed, withTwoToFourKeepers[seed%3])}
-	for office := range slices.Chunk(w.witnesses, 3) {
-		w.keepers = append(w.keepers, &walker{machines: office})
+	for office := range slices.Chunk(w.keepers, 3) {
+		w.walkers = append(w.walkers, &walker{machines: office})
 	}
 	counted := 0
 	w.AfterTurn = func(m *world.Machine) {
@@ -72,7 +72,7 @@ func (w *walk) work() {
 
 func (w *walk) backUpAll() {
 	w.backups = append(w.backups, backUp(w.machines...))
-	for _, k := range w.keepers {
+	for _, k := range w.walkers {
 		k.backups, k.wasAway = append(k.backups, backUp(k.machines...)), append(k.wasAway, k.mend != nil)
 	}
 }
@@ -93,7 +93,7 @@ func (w *walk) toggle(k *walker) {
 }
 
 func (w *walk) step() {
-	switch k := world.Pick(w.World, w.keepers); w.Rand.IntN(8) {
+	switch k := world.Pick(w.World, w.walkers); w.Rand.IntN(8) {
 	case 0:
 		w.backUpAll()
 	case 1:
@@ -120,7 +120,7 @@ func (w *walk) strike() {
 	cutPower(w.machines...)
 	backup := w.Rand.IntN(len(w.backups))
 	var unnamed *walker // if possible, one that the backups leave out
-	for _, k := range w.keepers {
+	for _, k := range w.walkers {
 		if w.hasEveryEntry(k) && (unnamed == nil || k.wasAway[backup]) {
 			unnamed = k
 		}
@@ -128,7 +128,7 @@ func (w *walk) strike() {
 	if unnamed == nil {
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(w.keepers), func(k *walker) bool { return k == unnamed })
+	others := slices.DeleteFunc(slices.Clone(w.walkers), func(k *walker) bool { return k == unnamed })
 	if k := world.Pick(w.World, others); !k.isGone {
 		w.lose(k.machines, k.backups[backup])
 	}
@@ -154,9 +154,9 @@ func (w *walk) lose(machines []*world.Machine, restore func()) {
 
 // Two keepers have taken the first back. One of those is restored, and the other is given up. The fourth has heard nothing of it.
 func TestOrderForOneOfFourKeepersExcusesNoOther(t *testing.T) {
-	g := newGroupIn(t, 1, fourWitnessOffices)
+	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
-	k := slices.Collect(slices.Chunk(g.witnesses, 3))
+	k := slices.Collect(slices.Chunk(g.keepers, 3))
 	cutPower(k[0]...)
 	g.keepBusy(5 * time.Second)
 	g.Run(15 * time.Second)

@@ -102,7 +102,7 @@ func (p *Parent) Declare(text []byte) error {
 		return api.ErrBusy
 	case !known:
 		return fmt.Errorf("%w: %s has yet to say whether it is still at work, by itself or through its keepers (%s)",
-			api.ErrNotReady, p.m.Offices[d.Office].ID, p.idsOf(p.m.WitnessOffices(d.Office)))
+			api.ErrNotReady, p.m.Offices[d.Office].ID, p.idsOf(p.m.KeeperOffices(d.Office)))
 	}
 	if towns := p.MayBeOpen(d); towns != nil {
 		return p.errMayBeOpen(d, towns)

@@ -93,7 +93,7 @@ func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	switch kind {
 	case host.KindReplica, host.KindLog:
 		n.replica.Peer(from.Replica, body)
-	case host.KindWitness, host.KindCopy:
+	case host.KindKeeper, host.KindCopy:
 		n.replica.Outside(from, body)
 	case host.KindCosign:
 		n.cosign.Peer(from, body)
@@ -105,7 +105,7 @@ func (n *node) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 }
 
 func (n *node) LinkDown(peer federation.ReplicaID) {
-	if n.replica.WitnessDown(peer); peer.Office == n.self.Office {
+	if n.replica.KeeperDown(peer); peer.Office == n.self.Office {
 		n.replica.LinkDown(peer.Replica)
 	}
 }
@@ -113,7 +113,7 @@ func (n *node) LinkDown(peer federation.ReplicaID) {
 func (n *node) Flush()     { n.replica.Flush() }
 func (n *node) Err() error { return n.replica.Err() }
 
-// blank is the state of a municipal office, whose replicas run only to be witnesses.
+// blank is the state of a municipal office, whose replicas run only to be keepers.
 type blank struct{}
 
 func (blank) Judge(replica.Entry) []byte  { return nil }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// officesAtOnce bounds the connections that Deliver keeps open, for orders and for notices each.
+	// officesAtOnce bounds the connections that Deliver keeps open, for orders and for announcements each.
 	officesAtOnce = 256
 	// glance is how long an office that is about to close is kept waiting for a look at its parent.
 	glance = time.Second
@@ -56,13 +56,13 @@ type courier struct {
 	failed, tellParent map[int]step
 }
 
-type step func(record.Notice) error
+type step func(record.Announcement) error
 
-// once takes a step with the first notice that it is given, and gives all the same answer.
+// once takes a step with the first announcement that it is given, and gives all the same answer.
 func once(take step) step {
 	var first sync.Once
 	var err error
-	return func(n record.Notice) error {
+	return func(n record.Announcement) error {
 		first.Do(func() { err = take(n) })
 		return err
 	}
@@ -73,17 +73,17 @@ func once(take step) step {
 // so that offices which are down hold up no others for long.
 func Deliver(client *remote.Client, order *record.Order, limit func() (context.Context, context.CancelFunc)) []Delivery {
 	m, c := client.Manifest(), courier{client, limit, glance, map[int]step{}, map[int]step{}}
-	var notices []record.Notice
+	var announcements []record.Announcement
 	for office := range m.Offices {
-		if n, err := record.NewNotice(m, office, order); err == nil {
-			notices = append(notices, n)
+		if n, err := record.NewAnnouncement(m, office, order); err == nil {
+			announcements = append(announcements, n)
 			c.plan(n)
 		}
 	}
-	deliveries := make([]Delivery, len(notices))
+	deliveries := make([]Delivery, len(announcements))
 	ordering, telling := make(chan struct{}, officesAtOnce), make(chan struct{}, officesAtOnce)
 	var senders sync.WaitGroup
-	for i, n := range notices {
+	for i, n := range announcements {
 		senders.Go(func() {
 			d := &deliveries[i]
 			ordering <- struct{}{}
@@ -99,11 +99,11 @@ func Deliver(client *remote.Client, order *record.Order, limit func() (context.C
 	return deliveries
 }
 
-func (c courier) plan(n record.Notice) {
+func (c courier) plan(n record.Announcement) {
 	m := c.client.Manifest()
 	for _, office := range n.Path(m) {
-		c.failed[office] = once(func(n record.Notice) error { return c.checkSlot(office, n.Order.Extend.Referendum) })
-		c.tellParent[office] = once(func(n record.Notice) error {
+		c.failed[office] = once(func(n record.Announcement) error { return c.checkSlot(office, n.Order.Extend.Referendum) })
+		c.tellParent[office] = once(func(n record.Announcement) error {
 			ctx, cancel := c.limit()
 			defer cancel()
 			return c.tell(ctx, m.Offices[office].Parent, n)
@@ -111,7 +111,7 @@ func (c courier) plan(n record.Notice) {
 	}
 }
 
-func (c courier) alongPath(n record.Notice, steps map[int]step) error {
+func (c courier) alongPath(n record.Announcement, steps map[int]step) error {
 	path := n.Path(c.client.Manifest())
 	errs := make([]error, len(path))
 	var walkers sync.WaitGroup
@@ -122,7 +122,7 @@ func (c courier) alongPath(n record.Notice, steps map[int]step) error {
 	return errors.Join(errs...)
 }
 
-func (c courier) order(n record.Notice) error {
+func (c courier) order(n record.Announcement) error {
 	if err := c.alongPath(n, c.failed); err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (c courier) checkSlot(office, referendum int) error {
 	return nil
 }
 
-func (c courier) tell(ctx context.Context, office int, n record.Notice) error {
+func (c courier) tell(ctx context.Context, office int, n record.Announcement) error {
 	if err := c.client.Notify(ctx, office, n); err != nil {
 		return fmt.Errorf("%s has not noted the extension: %w", c.client.Manifest().Offices[office].ID, err)
 	}
@@ -156,7 +156,7 @@ func (c courier) tell(ctx context.Context, office int, n record.Notice) error {
 
 // tellHolders is done when a majority of the town's recorders knows. Half is too few: one of those may be in the town's
 // own hands, and could warrant a count together with the other half.
-func (c courier) tellHolders(n record.Notice) (all error) {
+func (c courier) tellHolders(n record.Announcement) (all error) {
 	ctx, cancel := c.limit()
 	defer cancel()
 	m := c.client.Manifest()

@@ -18,7 +18,7 @@ import (
 type extensionRound struct {
 	*publictest.Network
 	order *record.Order
-	told  [][]int // by office, the offices of the notices that it has had
+	told  [][]int // by office, the offices of the announcements that it has had
 }
 
 func newExtensionRound(t *testing.T, addressee string) *extensionRound {
@@ -31,7 +31,7 @@ func newExtensionRound(t *testing.T, addressee string) *extensionRound {
 	for i, o := range r.Offices {
 		o.Change(func() {
 			o.OnOrder = func(*record.Order) (bool, error) { return true, nil }
-			o.OnNotify = func(n record.Notice) (bool, error) {
+			o.OnNotify = func(n record.Announcement) (bool, error) {
 				r.told[i] = append(r.told[i], n.Office)
 				return true, nil
 			}
@@ -76,7 +76,7 @@ func TestAnExtensionThatThreeOfSixRecordersRefuseIsReported(t *testing.T) {
 	isAbove := func(office int) bool { return r.Manifest.Covers(office, r.order.Office) } // whose refusal is reported anyway
 	for _, holder := range slices.DeleteFunc(r.Manifest.Recorders(r.order.Office), isAbove)[:3] {
 		r.Offices[holder].Change(func() {
-			r.Offices[holder].OnNotify = func(record.Notice) (bool, error) { return false, record.ErrCannotAmend }
+			r.Offices[holder].OnNotify = func(record.Announcement) (bool, error) { return false, record.ErrCannotAmend }
 		})
 	}
 	if d := r.deliver(t)[0]; d.Err != nil || d.Untold == nil {

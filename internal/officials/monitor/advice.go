@@ -116,7 +116,7 @@ func (o *Office) awaitedHolders() (ids []string) {
 }
 
 func (s *Snapshot) awaitedAsHolder(o *Office) bool {
-	return slices.ContainsFunc(s.Manifest.Witnessed(federation.ReplicaID{Office: o.Index}), func(held int) bool {
+	return slices.ContainsFunc(s.Manifest.KeptBy(federation.ReplicaID{Office: o.Index}), func(held int) bool {
 		return slices.Contains(s.offices[held].awaitedHolders(), o.ID)
 	})
 }

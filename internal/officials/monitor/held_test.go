@@ -107,7 +107,7 @@ func TestAnOfficeWhoseLeaderIsStalledIsDown(t *testing.T) {
 	spec.Replicas = 5
 	r := replicas{Federation: openFor(spec), change: func(name string, s *api.Status) bool {
 		if name == "O-0/0" {
-			s.Ready, s.Waiting, s.Alarm = false, "stalled", "witnesses are away"
+			s.Ready, s.Waiting, s.Alarm = false, "stalled", "keepers are away"
 		}
 		return answering("O-0/4")(name, s)
 	}}

@@ -7,7 +7,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/smallset"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
 // A Providers function names the provider of a replica's machine: the company or data centre whose failure would take
@@ -30,7 +30,7 @@ func IndispensableProviders(m *federation.Manifest, providerOf Providers) (warni
 	} {
 		struck := map[string][]string{}
 		for office := range m.Offices {
-			for _, provider := range providersOf(m.Witnesses(office), providerOf) {
+			for _, provider := range providersOf(m.KeeperReplicas(office), providerOf) {
 				isLost := func(id federation.ReplicaID) bool { return providerOf(id) == provider }
 				if outlives(m, office, isLost) && harm.befalls(m, office, isLost) {
 					struck[provider] = append(struck[provider], m.Offices[office].ID)
@@ -61,11 +61,11 @@ func outlives(m *federation.Manifest, office int, isLost func(federation.Replica
 
 func lacksKeepers(m *federation.Manifest, office int, isLost func(federation.ReplicaID) bool) bool {
 	var lost smallset.Set
-	for place, id := range m.Witnesses(office) {
+	for place, id := range m.KeeperReplicas(office) {
 		lost = lost.With(place, isLost(id))
 	}
-	panel, _ := witness.PanelOf(m, office)
-	return !witness.Rule{Panel: panel, Silent: lost}.IsWritten(^lost, witness.DepthFor(!slices.ContainsFunc(replicas(m, office), isLost)))
+	panel, _ := keeping.PanelOf(m, office)
+	return !keeping.Rule{Panel: panel, Silent: lost}.IsWritten(^lost, keeping.DepthFor(!slices.ContainsFunc(replicas(m, office), isLost)))
 }
 
 // lacksRecorders need not look at the holders, since any majority of the recorders includes one.

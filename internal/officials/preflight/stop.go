@@ -172,7 +172,7 @@ func (s *stop) forPeers(office int) (objections []string) {
 // whether or not the office lacks a replica. A keeper that has come back helps only once it has been taken back,
 // and one that raises an alarm may be storing nothing. Any replica that stays may come to lead, so each must reach such a majority.
 func (s *stop) forKeepers(office int) (objections []string) {
-	if !s.anyLeaves(replicas(s.m, office)) && !s.anyLeaves(s.m.Witnesses(office)) {
+	if !s.anyLeaves(replicas(s.m, office)) && !s.anyLeaves(s.m.KeeperReplicas(office)) {
 		return nil
 	}
 	leftOut := s.furthest(office).LeftOut

@@ -117,7 +117,7 @@ func lastShown(ctx context.Context, client *remote.Client, office int) *federati
 	latest := m.FirstBoard(office)
 	ctx, cancel := context.WithTimeout(ctx, lookWait)
 	defer cancel()
-	asked := append(m.WitnessOffices(office), office)
+	asked := append(m.KeeperOffices(office), office)
 	for a := range fan.Once(ctx, len(asked), func(ctx context.Context, i int) (map[int]federation.LoggedBoard, error) {
 		return client.Boards(ctx, asked[i])
 	}) {

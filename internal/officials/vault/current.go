@@ -139,7 +139,7 @@ func (h holdings) lacks(saved []byte, seen map[sig.PublicKey]federation.Lanes) s
 // and then it asks for a new archive needlessly. If the archive does not note its reach, the whole copy is searched.
 func (h holdings) checkKept(ctx context.Context, c Copy) error {
 	m := h.Manifest()
-	for _, town := range m.Witnessed(c.server) {
+	for _, town := range m.KeptBy(c.server) {
 		if slices.ContainsFunc(m.Offices[town].Questions(), h.isAbandoned) || len(mayGetNotices(ctx, h.Archive, town, nil)) == 0 {
 			continue
 		}

@@ -18,9 +18,9 @@ import (
 	"referendum/internal/node/chain"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/keeper"
+	"referendum/internal/node/keeping"
 	"referendum/internal/node/municipal/notices"
 	"referendum/internal/node/returns"
-	"referendum/internal/node/witness"
 	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	rt "referendum/record/recordtest"
@@ -217,7 +217,7 @@ func expectKeeperToMissNotice(t *testing.T, changeOldArchive func(dir string)) {
 		records = append(records, disklog.Record{Head: head.Append([]byte{1}), Body: sealed})
 	}
 	file := must.Get(disklog.OpenRecords(disklog.Dir(c.data), keeper.FileName(town), m, c.server))
-	must.Do(file.Write(file.Start(), append(records, disklog.Record{Head: witness.Memory{}.Append([]byte{2})})))
+	must.Do(file.Write(file.Start(), append(records, disklog.Record{Head: keeping.Memory{}.Append([]byte{2})})))
 	must.Do(file.Close())
 
 	if err := CheckCurrent(t.Context(), old, n.Client(), []Copy{c}, nil); !strings.Contains(fmt.Sprint(err), "kept out at M0") {

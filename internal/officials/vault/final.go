@@ -71,7 +71,7 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 		if hasPaper {
 			return withdrawn, fmt.Errorf("the count of the paper ballots of %s is not final: %s", ref.ID, advice)
 		}
-		if office == ref.District || slices.Contains(m.WitnessOffices(ref.District), office) {
+		if office == ref.District || slices.Contains(m.KeeperOffices(ref.District), office) {
 			return withdrawn, fmt.Errorf("the result of %s could never be binding: %s", ref.ID, advice)
 		}
 	}
@@ -81,7 +81,7 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 // concerning returns the referenda of an office, of those whose keeper it is, and of the towns whose holders
 // those are: a holder gives its share of a count only once its keepers have the closing.
 func concerning(m *federation.Manifest, office int) (referenda []int) {
-	for _, other := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
+	for _, other := range append(m.KeptBy(federation.ReplicaID{Office: office}), office) {
 		for served := range m.Offices {
 			if served == other || m.RecordsFor(other, served) {
 				referenda = append(referenda, m.Offices[served].Questions()...)

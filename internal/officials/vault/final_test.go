@@ -57,7 +57,7 @@ func TestTheKeepersOfATownsHoldersKeepTheirSecretsForItsCount(t *testing.T) {
 	spec.Referenda = []federation.DraftReferendum{{ID: "local", District: "M0"}}
 	m := federationtest.New(spec).Manifest
 	for _, holder := range m.Holders(0) {
-		for _, keeper := range m.WitnessOffices(holder) {
+		for _, keeper := range m.KeeperOffices(holder) {
 			if CheckFinal(t.Context(), noArchive{m}, keeper, nil, federationtest.Closes) == nil {
 				t.Errorf("%s may destroy its secrets, though %s needs it to record the closing", m.Offices[keeper].ID, m.Offices[holder].ID)
 			}

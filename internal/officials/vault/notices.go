@@ -16,7 +16,7 @@ import (
 // It goes by what those towns have said, and by no clock of this machine.
 func CheckNoticesEnded(ctx context.Context, archive *audit.Archive, office int, abandoned []int) error {
 	m := archive.Manifest()
-	for _, town := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
+	for _, town := range append(m.KeptBy(federation.ReplicaID{Office: office}), office) {
 		if open := mayGetNotices(ctx, archive, town, abandoned); len(open) > 0 {
 			return fmt.Errorf("voters who were kept out can leave notices until %s, and the archive does not show that %s has taken its last for %s: "+
 				"let the servers run until then, and get the archive again, or take a later one from that town. "+
@@ -54,7 +54,7 @@ func mayGetNotices(ctx context.Context, archive *audit.Archive, office int, aban
 func NoticesEnd(ctx context.Context, archive audit.Source, office int) time.Time {
 	m := archive.Manifest()
 	closings := []time.Time{{}}
-	for _, town := range append(m.Witnessed(federation.ReplicaID{Office: office}), office) {
+	for _, town := range append(m.KeptBy(federation.ReplicaID{Office: office}), office) {
 		if !m.Offices[town].Municipal() {
 			continue
 		}

@@ -26,7 +26,7 @@ func (h *Handler) order(q query) ([]byte, error) {
 	return json.Marshal(api.OrderAnswer{Done: true, Cards: cards})
 }
 
-func (h *Handler) notice(q query) ([]byte, error) {
+func (h *Handler) announcement(q query) ([]byte, error) {
 	office, found := h.manifest.OfficeIndex(q.PathValue("office"))
 	if !found {
 		return nil, fmt.Errorf("%w: the manifest has no such office", api.ErrNotFound)
@@ -35,11 +35,11 @@ func (h *Handler) notice(q query) ([]byte, error) {
 	if err != nil {
 		return nil, refused("%v", err)
 	}
-	notice, err := record.NewNotice(h.manifest, office, order)
+	announcement, err := record.NewAnnouncement(h.manifest, office, order)
 	if err != nil {
 		return nil, refused("%v", err)
 	}
-	return orderAnswer(locked(h, func(s Source) (bool, error) { return s.Notify(notice) }))
+	return orderAnswer(locked(h, func(s Source) (bool, error) { return s.Notify(announcement) }))
 }
 
 func (h *Handler) extension(q query) ([]byte, error) {

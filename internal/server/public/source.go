@@ -69,8 +69,8 @@ type Source interface {
 	// record.ErrCannotAmend if the order does not fit the office's state.
 	Order(order *record.Order) (done bool, err error)
 
-	// Notify is like Order, for a holder of the notice's office or an office above that.
-	Notify(notice record.Notice) (done bool, err error)
+	// Notify is like Order, for a holder of the announcement's office or an office above that.
+	Notify(announcement record.Announcement) (done bool, err error)
 
 	// Extension returns the order that keeps an office, or one beneath it, open longest,
 	// or ErrNotFound or ErrNotReady. The referendum need not be one of its own.

@@ -20,7 +20,7 @@ func (r *Result) AmendedWords() string {
 
 // askWhereItIs calls the keepers of a silent office. Their answers bring its amendments, in case all its servers have moved.
 func (r *Reader) askWhereItIs(office int) {
-	for _, keeper := range r.m.WitnessOffices(office) {
+	for _, keeper := range r.m.KeeperOffices(office) {
 		r.glances.start(key{office: keeper})
 	}
 }

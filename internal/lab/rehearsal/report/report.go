@@ -158,7 +158,7 @@ type Server struct {
 	// CPUByRole splits CPU by the office's level and the replica's place in it.
 	CPUByRole map[string]float64 `json:"cpu_s_by_role"`
 	Busiest   []Process          `json:"busiest"`
-	// CPUPerVoter is of all replicas, and so has the work of relays, witnesses and parents.
+	// CPUPerVoter is of all replicas, and so has the work of relays, keepers and parents.
 	CPUPerVoter float64      `json:"cpu_us_per_voter"`
 	Offices     []OfficeCost `json:"offices"` // those with the most voters
 }

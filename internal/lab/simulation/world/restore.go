@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Widen adds to the mix the faults that try the witnesses: broken uplinks, shifting
+// Widen adds to the mix the faults that try the keepers: broken uplinks, shifting
 // majorities in every office at once, twins, and the restore or loss of one office.
 func (s *Storm) Widen() {
 	wide := []fault{(*Storm).cutUplink, (*Storm).narrowUplink, (*Storm).ambushAll, (*Storm).restore, (*Storm).twin, (*Storm).backUpCold}

@@ -53,10 +53,10 @@ type Box struct {
 	dockets dockets
 	mixed   [federation.MaxLanes][]mixedBatch // in the order of the pool
 
-	clock      Clock
-	pulse      Pulse
-	waiters    waiters
-	amendments amendments
+	clock   Clock
+	pulse   Pulse
+	waiters waiters
+	orders  orders
 
 	trusted           map[shuffle.RunID]*finding // what this replica worked out as leader
 	trustedLodgements []byte                     // the entry that it last checked as leader
@@ -96,7 +96,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
 		b.pools = append(b.pools, pool{})
 	}
-	b.amendments = b.newAmendments()
+	b.orders = b.newOrders()
 	return b
 }
 

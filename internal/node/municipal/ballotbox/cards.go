@@ -9,26 +9,26 @@ import (
 
 // noteCards keeps which places the latest order, a registration, has taken in a lane. They are in the order of its cards.
 func (b *Box) noteCards(order *record.Order, lane int, taken []int) {
-	l := &b.amendments.lanes[lane]
+	l := &b.orders.lanes[lane]
 	if l.registeredBy == nil {
 		l.registeredBy = make([]uint32, b.roll.Len())
 	}
 	for i, card := range order.Register.Cards {
 		if len(taken) > 0 && b.roll.Key(taken[0]) == card {
 			order.Took[i] |= federation.Lane(lane)
-			l.registeredBy[taken[0]], taken = uint32(len(b.amendments.final)), taken[1:]
+			l.registeredBy[taken[0]], taken = uint32(len(b.orders.final)), taken[1:]
 		}
 	}
 }
 
 // lacksCards reports whether an order is a registration on the mere word of a desk whose word is not enough.
 func (b *Box) lacksCards(order *record.Order) bool {
-	return order.Register != nil && order.Waivers == nil && b.amendments.desks[order.Register.Desk].NeedsCards
+	return order.Register != nil && order.Waivers == nil && b.orders.desks[order.Register.Desk].NeedsCards
 }
 
 // PaperIn returns the lanes in which a place votes on paper.
 func (b *Box) PaperIn(voter int) federation.Lanes {
-	return b.lanesWhere(voter, func(a *record.Amendments, voter int) bool { return a.Cause(voter) == record.Paper })
+	return b.lanesWhere(voter, func(a *record.Entitlements, voter int) bool { return a.Cause(voter) == record.Paper })
 }
 
 // RegisteredForPaper returns how many vote on paper in a lane, and whether no entry can change that any more.
@@ -45,14 +45,14 @@ func (b *Box) ComesTooLate(order *record.Order) bool {
 	if order.Register == nil || order.Office != b.office || b.takingOrders()&order.Register.Lanes != 0 {
 		return false
 	}
-	_, delegated := b.amendments.desks[order.Register.Desk]
+	_, delegated := b.orders.desks[order.Register.Desk]
 	return delegated && !b.revoked(order.Register.Desk)
 }
 
 // Cards says what became of each card of a registration. It returns nil unless that is carried out or comes too late.
 // Only the one registration that took a card in a lane ever has it as registered there.
 func (b *Box) Cards(sent *record.Order) []api.Card {
-	order := b.amendments.done[sentHash(sent)]
+	order := b.orders.done[sentHash(sent)]
 	if order == nil && b.ComesTooLate(sent) {
 		order = &record.Order{Register: sent.Register, Took: make([]federation.Lanes, len(sent.Register.Cards))}
 	}
@@ -79,15 +79,15 @@ func (b *Box) Cards(sent *record.Order) []api.Card {
 
 // passedOver says why a registration has not taken a card in a lane.
 func (b *Box) passedOver(order *record.Order, credential sig.PublicKey, lane int) api.CardFate {
-	l := &b.amendments.lanes[lane]
+	l := &b.orders.lanes[lane]
 	switch voter, onRoll := b.roll.Index(credential); {
 	case !onRoll:
 	case l.registeredBy != nil && l.registeredBy[voter] != 0:
-		first := b.amendments.final[l.registeredBy[voter]-1].Register
+		first := b.orders.final[l.registeredBy[voter]-1].Register
 		if first.Tray == order.Register.Tray {
 			return api.CardFate{Outcome: api.Repeated}
 		}
-		return api.CardFate{Outcome: api.SecondCard, Desk: b.amendments.desks[first.Desk].Name}
+		return api.CardFate{Outcome: api.SecondCard, Desk: b.orders.desks[first.Desk].Name}
 	case b.Spent(voter).Has(lane):
 		return api.CardFate{Outcome: api.VotedOnline}
 	case l.Cause(voter) != "":

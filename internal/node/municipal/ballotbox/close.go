@@ -139,7 +139,7 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	}
 	b.closed |= federation.Lane(lane)
 	b.lanes[lane].Recall(c.Evening)
-	b.amendments.lanes[lane].Close()
+	b.orders.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
 	for _, g := range b.pools[lane].held() {
 		b.lanes[lane].Held(b.lodgingLane(lane).Request(g.member(b.roll)))

@@ -260,5 +260,5 @@ func (b *Box) SpentIn(voter, lane int) (shuffle.RunID, bool) {
 
 // Replacements returns what a relay must be shown for those of some credentials that are of the reserve.
 func (b *Box) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
-	return b.amendments.Replacements(credentials)
+	return b.orders.Replacements(credentials)
 }

@@ -16,11 +16,11 @@ import (
 	"referendum/wire"
 )
 
-// amendments are what the orders in the log have changed.
+// orders are what the orders in the log have changed.
 //
 // An order stands in each lane that still takes orders and whose own rules allow it. Those are the
 // rules by which auditors read that lane's record, so the two cannot differ.
-type amendments struct {
+type orders struct {
 	roll  *federation.Roll
 	lanes []laneOrders
 	done  map[merkle.Hash]*record.Order // by sentHash
@@ -40,21 +40,21 @@ type amendments struct {
 }
 
 type laneOrders struct {
-	*record.Amendments
+	*record.Entitlements
 	late []*record.Order // those after the close
 	// registeredBy has for each place the position in final, from 1, of the registration that took it. It is nil before the first.
 	registeredBy []uint32
 }
 
-func (b *Box) newAmendments() amendments {
-	o := amendments{
+func (b *Box) newOrders() orders {
+	o := orders{
 		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]record.Delegation{}, arrived: map[sig.PublicKey]bool{},
 		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{}, barred: map[int]bar{},
 		withdrew: map[int][]string{},
 	}
 	for lane, referendum := range b.own().Referenda {
 		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }
-		o.lanes = append(o.lanes, laneOrders{Amendments: record.NewAmendments(b.manifest, b.office, referendum, b.roll, voted)})
+		o.lanes = append(o.lanes, laneOrders{Entitlements: record.NewEntitlements(b.manifest, b.office, referendum, b.roll, voted)})
 	}
 	return o
 }
@@ -77,7 +77,7 @@ func (b *Box) CarriedOut(order *record.Order) bool {
 	if order.Withdraw != nil {
 		return b.withdrawn() && !b.withdrewNothing()
 	}
-	return b.amendments.done[sentHash(order)] != nil
+	return b.orders.done[sentHash(order)] != nil
 }
 
 func (b *Box) revoked(desk sig.PublicKey) bool {
@@ -124,7 +124,7 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 		return b.lanesToExtend(order)
 	case b.issuesAgain(order):
 		return 0, refuse("that letter of the reserve " + record.IssuedWords)
-	case order.Admit != nil && b.amendments.arrived[order.Admit.Formerly()]:
+	case order.Admit != nil && b.orders.arrived[order.Admit.Formerly()]:
 		return 0, refuse("the resident has been admitted already")
 	case order.Reinstate != nil && b.omitsWithdrawn(order.Reinstate):
 		return 0, refuse("it does not list every held ballot that was withdrawn: make the order anew")
@@ -151,13 +151,13 @@ func (b *Box) lanesToExtend(order *record.Order) (federation.Lanes, error) {
 func (b *Box) issuesAgain(order *record.Order) bool {
 	spare, issues := order.Issues()
 	place, onRoll := b.roll.Index(spare)
-	return issues && onRoll && b.amendments.issued[place] != nil
+	return issues && onRoll && b.orders.issued[place] != nil
 }
 
 // allowing returns those of some lanes whose rules allow an order, or else why none does.
 func (b *Box) allowing(order *record.Order, lanes federation.Lanes) (allowed federation.Lanes, why error) {
 	for lane := range lanes.All() {
-		switch err := b.amendments.lanes[lane].Check(order); {
+		switch err := b.orders.lanes[lane].Check(order); {
 		case err == nil:
 			allowed |= federation.Lane(lane)
 		case why == nil || errors.Is(why, record.ErrNotAsked):
@@ -184,7 +184,7 @@ func (b *Box) lanesToCancel(order *record.Order) (federation.Lanes, error) {
 	voter, _ := b.roll.Index(order.Cancel.Credential)
 	lanes &^= b.Spent(voter)
 	switch meant, open := order.Dispatch.Open, lanes&b.PaperOpen(); {
-	case b.amendments.cancelled[voter] != nil:
+	case b.orders.cancelled[voter] != nil:
 		return 0, refuse("the credential is cancelled already")
 	case lanes == 0 || b.Spent(voter)&^b.closed&reach(order) != 0:
 		return 0, refuse("the credential has voted")
@@ -237,9 +237,9 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 		r.Fail("%v", err)
 		return Event{}
 	}
-	b.amendments.done[sentHash(order)] = order
+	b.orders.done[sentHash(order)] = order
 	if meant := reach(order); lanes&^meant != 0 {
-		lanes, b.amendments.leftOut = lanes&meant, append(b.amendments.leftOut, order)
+		lanes, b.orders.leftOut = lanes&meant, append(b.orders.leftOut, order)
 	}
 	order.Dispatch.Open = lanes // from here on, those in which it stands
 	if isForPaperKey(order) {
@@ -258,7 +258,7 @@ func (b *Box) applyOrder(r *wire.Reader) Event {
 
 // remember keeps what an order means for the whole office.
 func (b *Box) remember(order *record.Order) {
-	o := &b.amendments
+	o := &b.orders
 	switch {
 	case order.Extend != nil || order.Revoke != nil:
 		return
@@ -290,7 +290,7 @@ func (b *Box) placeOf(credential sig.PublicKey) int {
 
 // enforce makes an order stand in a lane. A closed lane's sealed log never changes, but a lodgement that is held there still yields.
 func (b *Box) enforce(order *record.Order, lane int) {
-	l := &b.amendments.lanes[lane]
+	l := &b.orders.lanes[lane]
 	ended := l.Apply(order)
 	if order.Register != nil {
 		if len(ended) == 0 {
@@ -313,12 +313,12 @@ func (b *Box) enforce(order *record.Order, lane int) {
 }
 
 // LateOrders returns those that came to stand in a lane after its close. The slice is only ever appended to.
-func (b *Box) LateOrders(lane int) []*record.Order { return b.amendments.lanes[lane].late }
+func (b *Box) LateOrders(lane int) []*record.Order { return b.orders.lanes[lane].late }
 
 // Amended returns what all of a lane's orders have done, and what those after its close have.
 func (b *Box) Amended(lane int) (total, late record.Amended) {
-	return b.amendments.lanes[lane].Counts()
+	return b.orders.lanes[lane].Counts()
 }
 
 // Closes returns a lane's closing time, with any extension.
-func (b *Box) Closes(lane int) time.Time { return b.amendments.lanes[lane].Closes() }
+func (b *Box) Closes(lane int) time.Time { return b.orders.lanes[lane].Closes() }

@@ -57,9 +57,9 @@ func (b *Box) LapseEntry(now time.Time) []byte {
 // catchUpPaper follows an extension. A lane in overtime can still be extended, and whoever has given up their
 // letter for the other lanes' paper ballots since its closing time is then owed its own too, unless they have voted there.
 func (b *Box) catchUpPaper(extended federation.Lanes) {
-	for _, paper := range b.amendments.leftOut {
+	for _, paper := range b.orders.leftOut {
 		voter := b.placeOf(paper.Cancel.Credential)
-		owed := extended & b.lanesWhere(voter, (*record.Amendments).Entitled) &^ b.Spent(voter)
+		owed := extended & b.lanesWhere(voter, (*record.Entitlements).Entitled) &^ b.Spent(voter)
 		for lane := range owed.All() {
 			b.enforce(paper, lane)
 		}
@@ -68,16 +68,16 @@ func (b *Box) catchUpPaper(extended federation.Lanes) {
 }
 
 // PaperCloses returns when a lane's paper polls close. They close no earlier than the online ones.
-func (b *Box) PaperCloses(lane int) time.Time { return b.amendments.lanes[lane].LastPoll() }
+func (b *Box) PaperCloses(lane int) time.Time { return b.orders.lanes[lane].LastPoll() }
 
 // Over returns the lanes whose last poll, online or paper, has closed. No order stands in them any more, so none opens again.
 func (b *Box) Over() federation.Lanes { return b.closed &^ b.PaperOpen() }
 
 // PaperOpen returns the lanes whose paper polls are open, as far as the log knows.
-func (b *Box) PaperOpen() federation.Lanes { return b.paperOpenAt(b.amendments.lapsed) }
+func (b *Box) PaperOpen() federation.Lanes { return b.paperOpenAt(b.orders.lapsed) }
 
 func (b *Box) paperOpenAt(now time.Time) (open federation.Lanes) {
-	for lane, l := range b.amendments.lanes {
+	for lane, l := range b.orders.lanes {
 		if now.Before(b.PaperCloses(lane)) && (l.TakesLateOrders() || !b.closed.Has(lane)) {
 			open |= federation.Lane(lane)
 		}
@@ -99,7 +99,7 @@ func readLapse(r *wire.Reader) time.Time { return time.UnixMilli(int64(r.U64()))
 
 func (b *Box) applyLapse(r *wire.Reader) (event Event) {
 	waiting := b.waitingForPaper()
-	b.amendments.lapsed = readLapse(r)
+	b.orders.lapsed = readLapse(r)
 	for lane := range (waiting &^ b.waitingForPaper()).All() {
 		b.lanes[lane].Void(b.hasLost(lane))
 		event.Lapsed = append(event.Lapsed, b.complete(lane))
@@ -123,7 +123,7 @@ func (b *Box) NotServed(voter int) federation.Lanes {
 func (b *Box) hasLost(lane int) func(sig.PublicKey) bool {
 	return func(credential sig.PublicKey) bool {
 		voter, _ := b.roll.Index(credential)
-		return !b.amendments.lanes[lane].Entitled(voter)
+		return !b.orders.lanes[lane].Entitled(voter)
 	}
 }
 
@@ -141,7 +141,7 @@ func (b *Box) waitingForPaper() (lanes federation.Lanes) {
 
 // judgeLapse needs no clock, since no follower stores the entry early. The entry is its own effect.
 func (b *Box) judgeLapse(entry []byte) []byte {
-	if _, _, r := split(entry); !readLapse(r).After(b.amendments.lapsed) || r.Done() != nil {
+	if _, _, r := split(entry); !readLapse(r).After(b.orders.lapsed) || r.Done() != nil {
 		return nil
 	}
 	return entry

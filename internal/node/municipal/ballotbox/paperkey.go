@@ -49,7 +49,7 @@ func (b *Box) lanesOfPaperKey(order *record.Order) (federation.Lanes, error) {
 	if !onRoll || !b.roll.OnPaper(voter) {
 		return 0, refuse("the credential is not on the roll")
 	}
-	if err := b.amendments.barred[voter].check(order); err != nil {
+	if err := b.orders.barred[voter].check(order); err != nil {
 		return 0, err
 	}
 	handsOut := order.Cancel != nil && order.Cancel.Cause == record.Paper
@@ -57,11 +57,11 @@ func (b *Box) lanesOfPaperKey(order *record.Order) (federation.Lanes, error) {
 	switch meant, open := order.Dispatch.Open, b.PaperOpen()&b.own().LanesAt(voter); {
 	case b.PaperOpen() == 0:
 		return 0, refuse("every referendum has closed")
-	case b.Departure(voter) != nil && (isMove || !handsOut && b.amendments.served[voter]):
+	case b.Departure(voter) != nil && (isMove || !handsOut && b.orders.served[voter]):
 		return 0, refuse("the resident has moved already")
 	case !handsOut:
 		return 0, nil
-	case meant == 0 || b.amendments.served[voter]:
+	case meant == 0 || b.orders.served[voter]:
 		return 0, refuse("the resident votes on paper, and has been given the ballots")
 	case meant&^open != 0:
 		return 0, b.otherLanes(meant, open)
@@ -71,7 +71,7 @@ func (b *Box) lanesOfPaperKey(order *record.Order) (federation.Lanes, error) {
 }
 
 func (b *Box) applyToPaperKey(order *record.Order) {
-	o, voter := &b.amendments, b.placeOf(credentialOf(order))
+	o, voter := &b.orders, b.placeOf(credentialOf(order))
 	switch lifted := o.barred[voter].lifted; {
 	case order.Reinstate != nil:
 		o.barred[voter] = bar{nil, lifted + 1}

@@ -111,7 +111,7 @@ func (b *Box) complete(lane int) *record.Box {
 		b.lanes[lane].CutShort()
 	}
 	if b.ends[lane].Weighed {
-		b.lanes[lane].Weigh(b.amendments.lanes[lane].ElectorateOnline())
+		b.lanes[lane].Weigh(b.orders.lanes[lane].ElectorateOnline())
 	}
 	return b.lanes[lane]
 }

@@ -18,26 +18,26 @@ import (
 // EntitledIn returns the lanes in which a place on the roll has the right to vote online, used or not.
 // An order changes that only in the lanes whose sealed logs have it, so it agrees with an audit of each.
 func (b *Box) EntitledIn(voter int) federation.Lanes {
-	return b.lanesWhere(voter, (*record.Amendments).EntitledOnline) &^ b.WithdrawnIn()
+	return b.lanesWhere(voter, (*record.Entitlements).EntitledOnline) &^ b.WithdrawnIn()
 }
 
 // CancelledIn returns the lanes in which an order has taken a place's right to vote online.
 func (b *Box) CancelledIn(voter int) federation.Lanes {
-	return b.lanesWhere(voter, (*record.Amendments).CancelledOnline) | b.lanesWhere(voter, (*record.Amendments).EntitledOnline)&b.WithdrawnIn()
+	return b.lanesWhere(voter, (*record.Entitlements).CancelledOnline) | b.lanesWhere(voter, (*record.Entitlements).EntitledOnline)&b.WithdrawnIn()
 }
 
 // Suspended returns the part of CancelledIn that officials can undo. A run or a lodgement that is
 // on its way into the log would count behind a reinstatement.
 func (b *Box) Suspended(voter int) federation.Lanes {
-	if order := b.amendments.cancelled[voter]; order != nil && order.Cancel.Cause.CanBeUndone() && !b.withdrawn() {
+	if order := b.orders.cancelled[voter]; order != nil && order.Cancel.Cause.CanBeUndone() && !b.withdrawn() {
 		return b.CancelledIn(voter) & order.Dispatch.Open &^ b.closed
 	}
 	return 0
 }
 
-func (b *Box) lanesWhere(voter int, holds func(*record.Amendments, int) bool) (lanes federation.Lanes) {
-	for lane := range b.amendments.lanes {
-		if holds(b.amendments.lanes[lane].Amendments, voter) {
+func (b *Box) lanesWhere(voter int, holds func(*record.Entitlements, int) bool) (lanes federation.Lanes) {
+	for lane := range b.orders.lanes {
+		if holds(b.orders.lanes[lane].Entitlements, voter) {
 			lanes |= federation.Lane(lane)
 		}
 	}
@@ -46,27 +46,27 @@ func (b *Box) lanesWhere(voter int, holds func(*record.Amendments, int) bool) (l
 
 // HandedOut reports whether a place is somebody's: it is not of the reserve, or an order has issued it.
 func (b *Box) HandedOut(voter int) bool {
-	return !b.own().IsSpare(voter) || b.amendments.issued[voter] != nil
+	return !b.own().IsSpare(voter) || b.orders.issued[voter] != nil
 }
 
 // Electorate returns the number of places that are entitled in a lane.
-func (b *Box) Electorate(lane int) int { return b.amendments.lanes[lane].Electorate() }
+func (b *Box) Electorate(lane int) int { return b.orders.lanes[lane].Electorate() }
 
 // Cancellation returns the officials' order that has cancelled a place and is not undone, or nil.
 func (b *Box) Cancellation(voter int) *record.Order {
-	return cmp.Or(b.amendments.barred[voter].order, b.amendments.cancelled[voter])
+	return cmp.Or(b.orders.barred[voter].order, b.orders.cancelled[voter])
 }
 
 // Reinstated returns how often a place's cancellation has been undone.
 func (b *Box) Reinstated(voter int) (times int) {
-	for _, l := range b.amendments.lanes {
+	for _, l := range b.orders.lanes {
 		times = max(times, l.Reinstated(voter))
 	}
-	return max(times, b.amendments.barred[voter].lifted)
+	return max(times, b.orders.barred[voter].lifted)
 }
 
 // Replacements returns the proof for each of some credentials that an order has issued.
-func (a *amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
+func (a *orders) Replacements(credentials []sig.PublicKey) map[sig.PublicKey]federation.Replacement {
 	if len(a.issued) == 0 {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (a *amendments) Replacements(credentials []sig.PublicKey) map[sig.PublicKey
 
 // Departure returns what the office can sign of a place that was cancelled for a move, or nil. It never changes.
 func (b *Box) Departure(voter int) *record.Departure {
-	order := b.amendments.cancelled[voter]
+	order := b.orders.cancelled[voter]
 	if order == nil || order.Cancel.Cause != record.Moved {
 		return nil
 	}
@@ -103,9 +103,9 @@ func (b *Box) NotAsked(voter int) federation.Lanes {
 // usedElsewhere follows lost letters back to the departure by which a resident came, if any. Without it one could
 // vote on a province's question, move out of the province and back into it, and vote again.
 func (b *Box) usedElsewhere(voter int) (referenda []int) {
-	order := b.amendments.issued[voter]
+	order := b.orders.issued[voter]
 	for order != nil && order.Cancel != nil {
-		order = b.amendments.issued[b.placeOf(order.Cancel.Credential)]
+		order = b.orders.issued[b.placeOf(order.Cancel.Credential)]
 	}
 	if order == nil || order.Admit.Departure == nil {
 		return nil
@@ -118,18 +118,18 @@ func (b *Box) FinalOrders() []*record.Order {
 	if !b.withdrawn() {
 		return nil
 	}
-	return b.amendments.final
+	return b.orders.final
 }
 
 // Withdrawal returns the order that has withdrawn the vote, or nil.
-func (b *Box) Withdrawal() *record.Order { return b.amendments.withdrawal }
+func (b *Box) Withdrawal() *record.Order { return b.orders.withdrawal }
 
-func (b *Box) withdrawn() bool { return b.amendments.withdrawal != nil }
+func (b *Box) withdrawn() bool { return b.orders.withdrawal != nil }
 
 // WithdrawnIn returns the lanes that were open when the vote was withdrawn.
 func (b *Box) WithdrawnIn() federation.Lanes {
 	if !b.withdrawn() {
 		return 0
 	}
-	return b.amendments.withdrawal.Dispatch.Open
+	return b.orders.withdrawal.Dispatch.Open
 }

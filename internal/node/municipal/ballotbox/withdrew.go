@@ -8,7 +8,7 @@ import (
 
 // Withdrew returns the names of the held ballots that a place has lost by cancellations which
 // can be undone. Its reinstatement lists them; see [record.Withdrew].
-func (b *Box) Withdrew(voter int) []string { return slices.Clip(b.amendments.withdrew[voter]) }
+func (b *Box) Withdrew(voter int) []string { return slices.Clip(b.orders.withdrew[voter]) }
 
 // noteWithdrawn comes before an order takes what a voter holds out of a lane's pool.
 func (b *Box) noteWithdrawn(order *record.Order, voter, lane int) {
@@ -17,7 +17,7 @@ func (b *Box) noteWithdrawn(order *record.Order, voter, lane int) {
 	}
 	for _, g := range b.pools[lane].held() {
 		if g.voter == voter {
-			b.amendments.withdrew[voter] = append(b.amendments.withdrew[voter], record.NameOf(g.member(b.roll).Stub))
+			b.orders.withdrew[voter] = append(b.orders.withdrew[voter], record.NameOf(g.member(b.roll).Stub))
 		}
 	}
 }

@@ -32,7 +32,7 @@ type Office struct {
 	Applied     uint64                 // likewise
 	// OnDeclare receives what is submitted to a parent.
 	OnOrder   func(*record.Order) (done bool, err error)
-	OnNotify  func(record.Notice) (done bool, err error)
+	OnNotify  func(record.Announcement) (done bool, err error)
 	OnDeclare func(declaration []byte) error
 
 	listeners []func()
@@ -134,8 +134,8 @@ func (o *Office) Voted(credential sig.PublicKey) ([]int, error) {
 // Order implements public.Source.
 func (o *Office) Order(order *record.Order) (bool, error) { return o.OnOrder(order) }
 
-// Notify implements public.Source. Without OnNotify, every notice is in the log at once.
-func (o *Office) Notify(n record.Notice) (bool, error) {
+// Notify implements public.Source. Without OnNotify, every announcement is in the log at once.
+func (o *Office) Notify(n record.Announcement) (bool, error) {
 	if o.OnNotify == nil {
 		return true, nil
 	}

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"referendum/internal/base/smallset"
@@ -16,7 +16,7 @@ func StartNeedsReading(replicas int, answered, sure smallset.Set) bool {
 	return unsure.Len() >= majorityOf(replicas)
 }
 
-// IsReadAtStart reports whether the witnesses that have answered are enough for a starting replica.
+// IsReadAtStart reports whether the keepers that have answered are enough for a starting replica.
 func (r Rule) IsReadAtStart(answered smallset.Set, allReplicas bool) bool {
 	if allReplicas && r.isEverybody(answered) {
 		// Some may have lost their memory, but nobody is left who could know more.

@@ -13,22 +13,22 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeper"
-	"referendum/internal/node/witness"
+	"referendum/internal/node/keeping"
 )
 
-// tellWitnesses sends the liar's witnesses a note of an entry that no log has. It gives its own
+// tellKeepers sends the liar's keepers a note of an entry that no log has. It gives its own
 // word for each of the signers.
-func (l *liar) tellWitnesses(term, index uint64, signers ...int) {
+func (l *liar) tellKeepers(term, index uint64, signers ...int) {
 	const life = 1
-	note := witness.Note{Incarnation: life, Signers: len(signers)}
+	note := keeping.Note{Incarnation: life, Signers: len(signers)}
 	note.Term, note.Index, note.Hash[0] = term, index, 1
 	for i, signer := range signers {
-		note.Acks[i] = witness.SignAck(l.signer, note.Head, life)
+		note.Acks[i] = keeping.SignAck(l.signer, note.Head, life)
 		note.Acks[i].Replica = signer
 	}
 	tell := keeper.Tell{Ask: keeper.Ask{Incarnation: life, SentAt: l.host.Now()}, Goal: keeper.Goal{Note: note}}
-	for _, to := range l.s.Manifest.Witnesses(l.id.Office) {
-		l.host.Send(to, host.KindWitness, tell.Encode())
+	for _, to := range l.s.Manifest.KeeperReplicas(l.id.Office) {
+		l.host.Send(to, host.KindKeeper, tell.Encode())
 	}
 }
 
@@ -38,9 +38,9 @@ func TestOneMessageOfAFollowerDoesNotStopAnOfficeForGood(t *testing.T) {
 	t.Parallel()
 	const parent = 1
 	for name, lie := range map[string]func(*liar){
-		"control":                 func(*liar) {},
-		"a note to the witnesses": func(l *liar) { l.tellWitnesses(1<<40, 1<<40, 2) },
-		"a note in two names":     func(l *liar) { l.tellWitnesses(1<<40, 1<<40, 1, 2) },
+		"control":               func(*liar) {},
+		"a note to the keepers": func(l *liar) { l.tellKeepers(1<<40, 1<<40, 2) },
+		"a note in two names":   func(l *liar) { l.tellKeepers(1<<40, 1<<40, 1, 2) },
 		"the last term that is believed": func(l *liar) {
 			l.onRaft(func(_ int, m *pb.Message) { m.Term = new(1<<32 + uint64(l.host.Wall().UnixMicro())) })
 		},

@@ -67,7 +67,7 @@ func TestACopyOutlivesEachOfItsKeepersDisksInTurn(t *testing.T) {
 	expectSaved(t, s, voters)
 }
 
-// It still reaches its witnesses, so only the relays' silence can move it.
+// It still reaches its keepers, so only the relays' silence can move it.
 func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
 	t.Parallel()
 	spec := federationtest.Flat(200, 40, 40)
@@ -76,7 +76,7 @@ func TestALeaderThatReachesNoRelayHandsOver(t *testing.T) {
 	s.Pass(time.Second)
 	leader := s.Leader(leaf).ID
 	s.Drop = func(e world.Event) bool {
-		return e.Machine == leader && e.Peer.Office != leaf && e.Message != host.KindWitness
+		return e.Machine == leader && e.Peer.Office != leaf && e.Message != host.KindKeeper
 	}
 	s.FillPool(leaf, 0, time.Second)
 	expectARun(t, s)
@@ -140,8 +140,8 @@ func TestOneBackupMadeJustAfterTheLastSealServesIt(t *testing.T) {
 	}
 }
 
-// The office and two of its three witness offices each have a replica off and a slow clock.
-func TestWitnessOfficesThatCannotTellTheTimeHoldUpNoClose(t *testing.T) {
+// The office and two of its three keeper offices each have a replica off and a slow clock.
+func TestKeeperOfficesThatCannotTellTheTimeHoldUpNoClose(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)
 	s.Pass(5 * time.Second)
@@ -152,8 +152,8 @@ func TestWitnessOfficesThatCannotTellTheTimeHoldUpNoClose(t *testing.T) {
 	expectSealWithin(t, s, heldCloses+overtime)
 }
 
-// It stores the close only on its witnesses' clocks, and its first question to them was lost.
-func TestAFollowerWithASlowClockAsksItsWitnessesAgain(t *testing.T) {
+// It stores the close only on its keepers' clocks, and its first question to them was lost.
+func TestAFollowerWithASlowClockAsksItsKeepersAgain(t *testing.T) {
 	t.Parallel()
 	s := newTown(t, 1, 200, townCloses)
 	voters, slow := addLastCrowd(s), s.Offices[leaf][2]

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"referendum/federation"
@@ -10,7 +10,7 @@ import (
 // This file keeps a lying replica from forking the log with the help of a peer's old disk.
 //
 // A light certificate and a unanimous mandate rest on every replica's log, and one of those may have been restored. So
-// they need the keepers' reports too. Any two proofs then share a witness, and none rests on the office's own disks.
+// they need the keepers' reports too. Any two proofs then share a keeper, and none rests on the office's own disks.
 
 const purposeWaiver sig.Purpose = "order held"
 
@@ -32,15 +32,15 @@ func (j Judge) IsWaiver(w SignedAck, term uint64, leader int) bool {
 	return w.Index == 0 && w.Replica != leader && j.checkReplica(purposeWaiver, w.Replica, wire.AppendU64(nil, term), w.Signature) == nil
 }
 
-// isWeighty reports whether some witnesses have majorities of most listed offices, and of two if two are listed.
-// Any two such sets share a witness, and every deep quorum is one.
+// isWeighty reports whether some keepers have majorities of most listed offices, and of two if two are listed.
+// Any two such sets share a keeper, and every deep quorum is one.
 func (p Panel) isWeighty(list Absence, holders smallset.Set) bool {
 	listed := p.Offices() &^ list.Offices
 	majorities := p.MajorityOffices(holders) & listed
 	return outweighs(majorities, listed) && majorities.Len() >= min(copies, listed.Len())
 }
 
-// IsWeighty reports whether the reports of some witnesses are enough for a light certificate, by the last two of some lists.
+// IsWeighty reports whether the reports of some keepers are enough for a light certificate, by the last two of some lists.
 func (p Panel) IsWeighty(lists Lists, holders smallset.Set) bool {
 	out := lists.LeftOut()
 	return p.isWeighty(out.Last, holders) && p.isWeighty(out.Before, holders)

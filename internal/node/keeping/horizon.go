@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"referendum/internal/node/chain"
@@ -23,7 +23,7 @@ func (h Horizon) With(n Note) Horizon {
 	return h
 }
 
-// WithFence returns the horizon after a witness has named a fence. Nobody signs a
+// WithFence returns the horizon after a keeper has named a fence. Nobody signs a
 // fence, so it is believed only up to a term that a majority has signed for.
 func (h Horizon) WithFence(term uint64) Horizon {
 	h.Fence = max(h.Fence, min(term, h.Term))

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"slices"
@@ -7,15 +7,15 @@ import (
 	"referendum/wire"
 )
 
-// An Absence names the witness offices and the single witnesses that an office does without.
-type Absence struct{ Offices, Witnesses smallset.Set }
+// An Absence names the keeper offices and the single keepers that an office does without.
+type Absence struct{ Offices, Keepers smallset.Set }
 
 func (a Absence) append(b []byte) []byte {
-	return wire.AppendU32(wire.AppendU8(b, int(a.Offices)), int(a.Witnesses))
+	return wire.AppendU32(wire.AppendU8(b, int(a.Offices)), int(a.Keepers))
 }
 
 func readAbsence(in *wire.Reader) Absence {
-	return Absence{Offices: smallset.Set(in.U8()), Witnesses: smallset.Set(in.U32())}
+	return Absence{Offices: smallset.Set(in.U8()), Keepers: smallset.Set(in.U32())}
 }
 
 const (
@@ -29,7 +29,7 @@ func (a Absence) Entry(c Certificate) []byte { return c.Append(a.append([]byte{l
 func isList(data []byte) bool { return len(data) >= listSize && data[0] == listMark }
 
 // A List is an entry in which a leader records whom the office does without. A reading needs
-// more witnesses than a note does, so those who are gone would otherwise hold up every later start.
+// more keepers than a note does, so those who are gone would otherwise hold up every later start.
 //
 // Each change is written twice, the second time once the first has counted. So the
 // last two lists of any log include one that has counted.
@@ -77,7 +77,7 @@ type LeftOut struct {
 	// InEither are not counted on, since some other log may already skip them.
 	InEither Absence
 	// InBoth need not be heard. The first of the two lists has counted, so no leader can count
-	// on them until they have been taken back, and the other witnesses then hold a note of that.
+	// on them until they have been taken back, and the other keepers then hold a note of that.
 	InBoth Absence
 	// HasList is false for a log that is new, or from before there were lists.
 	HasList bool
@@ -92,8 +92,8 @@ func leftOutBy(a, b Absence, hasList bool) LeftOut {
 	return LeftOut{
 		Last:     a,
 		Before:   b,
-		InEither: Absence{a.Offices | b.Offices, a.Witnesses | b.Witnesses},
-		InBoth:   Absence{a.Offices & b.Offices, a.Witnesses & b.Witnesses},
+		InEither: Absence{a.Offices | b.Offices, a.Keepers | b.Keepers},
+		InBoth:   Absence{a.Offices & b.Offices, a.Keepers & b.Keepers},
 		HasList:  hasList,
 	}
 }
@@ -108,11 +108,11 @@ func ReadLeftOut(in *wire.Reader) LeftOut {
 	return leftOutBy(readAbsence(in), readAbsence(in), in.Bool())
 }
 
-// Attendance is what a leader has seen of its witnesses. Each set but the last holds witnesses.
+// Attendance is what a leader has seen of its keepers. Each set but the last holds keepers.
 type Attendance struct {
 	Answered smallset.Set // they hold a note of this term
 	Current  smallset.Set // they owe no answer, and hold the last list by a note of this term
-	// Present have not been silent for so long that a single witness is left out.
+	// Present have not been silent for so long that a single keeper is left out.
 	Present smallset.Set
 	// PresentForOffice have not been silent for so long that an office is left out.
 	PresentForOffice smallset.Set
@@ -139,7 +139,7 @@ func (p Panel) NextList(l Lists, seen Attendance) (Absence, ListStep) {
 		return last, RepeatList
 	}
 	next := Absence{Offices: p.absentOffices(last.Offices, seen)}
-	next.Witnesses = p.absentWitnesses(last.Witnesses, next.Offices, seen)
+	next.Keepers = p.absentKeepers(last.Keepers, next.Offices, seen)
 	switch {
 	case next != last:
 		return next, ChangeList
@@ -168,9 +168,9 @@ func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set 
 	return absent
 }
 
-// absentWitnesses leaves out each office's silent minority, while too few offices are whole for every reading.
+// absentKeepers leaves out each office's silent minority, while too few offices are whole for every reading.
 // A reading needs one more for each office that is spare, and as many may fail before the next list is written.
-func (p Panel) absentWitnesses(before, absentOffices smallset.Set, seen Attendance) (absent smallset.Set) {
+func (p Panel) absentKeepers(before, absentOffices smallset.Set, seen Attendance) (absent smallset.Set) {
 	notYetBack := before &^ seen.Current
 	present := seen.Present &^ notYetBack
 	listed := p.Offices() &^ absentOffices

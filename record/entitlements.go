@@ -23,12 +23,12 @@ var ErrNotAsked = cannotAmend("the letter has no vote on what is open")
 // IssuedWords end each refusal of a spare letter that somebody has been given. A refusal crosses the network as text, and `admit` goes by this one.
 const IssuedWords = "has been issued already"
 
-// Amendments are what orders have changed in one referendum at one municipal office: who on its
+// Entitlements are what orders have changed in one referendum at one municipal office: who on its
 // roll may vote, and until when. Offices and auditors both keep them, so both follow the same rules.
 //
 // A resident's right to vote is with one credential at a time. Paper, a replacement and a move each
 // pass it on, and are never undone. So the rights in a referendum never exceed its electorate and those admitted.
-type Amendments struct {
+type Entitlements struct {
 	manifest           *federation.Manifest
 	office, referendum int
 	lane               federation.Lanes // the referendum's
@@ -69,11 +69,11 @@ func (r rights) of(place int) right {
 	return r[place]
 }
 
-// NewAmendments returns those of a referendum that has had no order at an office. The function voted says
+// NewEntitlements returns those of a referendum that has had no order at an office. The function voted says
 // whether a place has a token or a saved lodgement in it. An office answers for that moment and an auditor for
 // the whole log. Registrations take the same cards for both, since whoever they take can never vote afterwards.
-func NewAmendments(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Amendments {
-	return &Amendments{
+func NewEntitlements(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Entitlements {
+	return &Entitlements{
 		paper:    SplitAtStart(m, office, referendum, roll),
 		manifest: m, office: office, referendum: referendum, roll: roll, voted: voted,
 		entitled: int(m.Electorate(office, referendum) - m.PaperAtStart(office, referendum)), lane: m.Offices[office].LanesOf(referendum),
@@ -85,40 +85,40 @@ func NewAmendments(m *federation.Manifest, office, referendum int, roll *federat
 // Entitled reports whether the credential at a place on the roll may have a token:
 // it is of the electorate or has been issued, and is neither cancelled nor a paper key.
 // A withdrawal does not change this, since the tokens from before it stand.
-func (a *Amendments) Entitled(place int) bool { return a.entitledBy(a.rights, place) }
+func (a *Entitlements) Entitled(place int) bool { return a.entitledBy(a.rights, place) }
 
 // EntitledOnline is Entitled without the orders that came after the close.
-func (a *Amendments) EntitledOnline(place int) bool { return a.entitledBy(a.online(), place) }
+func (a *Entitlements) EntitledOnline(place int) bool { return a.entitledBy(a.online(), place) }
 
 // CancelledOnline reports whether the orders from before the close leave a place cancelled.
-func (a *Amendments) CancelledOnline(place int) bool { return a.online().of(place) >= cancelled }
+func (a *Entitlements) CancelledOnline(place int) bool { return a.online().of(place) >= cancelled }
 
-func (a *Amendments) online() rights {
+func (a *Entitlements) online() rights {
 	if a.closed {
 		return a.atClose
 	}
 	return a.rights
 }
 
-func (a *Amendments) entitledBy(r rights, place int) bool {
+func (a *Entitlements) entitledBy(r rights, place int) bool {
 	if r.of(place) != asFrozen {
 		return r.of(place) == granted
 	}
 	return !a.isSpare(place) && a.asks(place) && !a.roll.OnPaper(place)
 }
 
-func (a *Amendments) isSpare(place int) bool { return a.manifest.Offices[a.office].IsSpare(place) }
+func (a *Entitlements) isSpare(place int) bool { return a.manifest.Offices[a.office].IsSpare(place) }
 
 // asks reports whether the referendum is put to the class and town that a place on the roll belongs to.
-func (a *Amendments) asks(place int) bool { return a.lanesAt(place)&a.lane != 0 }
+func (a *Entitlements) asks(place int) bool { return a.lanesAt(place)&a.lane != 0 }
 
-func (a *Amendments) lanesAt(place int) federation.Lanes {
+func (a *Entitlements) lanesAt(place int) federation.Lanes {
 	return a.manifest.Offices[a.office].LanesAt(place)
 }
 
 // Cause returns why the credential at a place has lost its right to vote, or "" if it has not.
 // That is Paper for a paper key and for a registered card too.
-func (a *Amendments) Cause(place int) Cause {
+func (a *Entitlements) Cause(place int) Cause {
 	switch r := a.rights.of(place); {
 	case r >= cancelled:
 		return Causes[r-cancelled]
@@ -129,13 +129,13 @@ func (a *Amendments) Cause(place int) Cause {
 }
 
 // Reinstated returns how often the cancellation of a place has been undone.
-func (a *Amendments) Reinstated(place int) int { return a.reinstated[place] }
+func (a *Entitlements) Reinstated(place int) int { return a.reinstated[place] }
 
 // Electorate returns the number of entitled credentials.
-func (a *Amendments) Electorate() int { return a.entitled }
+func (a *Entitlements) Electorate() int { return a.entitled }
 
 // ElectorateOnline is Electorate without the orders that came after the close. It goes through the whole roll.
-func (a *Amendments) ElectorateOnline() (entitled uint64) {
+func (a *Entitlements) ElectorateOnline() (entitled uint64) {
 	for place := range a.roll.Len() {
 		if a.EntitledOnline(place) {
 			entitled++
@@ -145,10 +145,10 @@ func (a *Amendments) ElectorateOnline() (entitled uint64) {
 }
 
 // Counts returns what all orders have done, and what those after the close have.
-func (a *Amendments) Counts() (total, late Amended) { return a.total, a.late }
+func (a *Entitlements) Counts() (total, late Amended) { return a.total, a.late }
 
 // PaperByTown returns how many residents of each town in a shared box are registered for paper. It is nil unless the roll knows its towns.
-func (a *Amendments) PaperByTown() []uint64 {
+func (a *Entitlements) PaperByTown() []uint64 {
 	if a.paper == nil {
 		return nil
 	}
@@ -156,7 +156,7 @@ func (a *Amendments) PaperByTown() []uint64 {
 }
 
 // Split returns the encoded [federation.Split] that proves those numbers, or nil likewise.
-func (a *Amendments) Split() []byte {
+func (a *Entitlements) Split() []byte {
 	if a.paper == nil {
 		return nil
 	}
@@ -164,10 +164,10 @@ func (a *Amendments) Split() []byte {
 }
 
 // Closes returns when the referendum's online polls close at this office.
-func (a *Amendments) Closes() time.Time { return a.closes }
+func (a *Entitlements) Closes() time.Time { return a.closes }
 
 // LastPoll returns when its paper polls close, which is no earlier.
-func (a *Amendments) LastPoll() time.Time {
+func (a *Entitlements) LastPoll() time.Time {
 	if a.TakesLateOrders() {
 		return a.paperCloses
 	}
@@ -175,7 +175,7 @@ func (a *Amendments) LastPoll() time.Time {
 }
 
 // TakesLateOrders reports whether the paper polls close after the online ones, so that orders can follow the close.
-func (a *Amendments) TakesLateOrders() bool { return a.paperCloses.After(a.closes) }
+func (a *Entitlements) TakesLateOrders() bool { return a.paperCloses.After(a.closes) }
 
 // MayHaveLateOrders reports whether any office's paper polls can outlast its online ones, by the plan or by an extension.
 func MayHaveLateOrders(m *federation.Manifest, referendum int) bool {
@@ -184,11 +184,11 @@ func MayHaveLateOrders(m *federation.Manifest, referendum int) bool {
 }
 
 // Close notes the end of the sealed log. Later orders are those of the record beside it.
-func (a *Amendments) Close() { a.closed, a.atClose = true, slices.Clone(a.rights) }
+func (a *Entitlements) Close() { a.closed, a.atClose = true, slices.Clone(a.rights) }
 
 // Check says why an opened order cannot be the next, and changes nothing. An office must also make sure that
 // a cancelled credential has not voted, and an auditor that all who have are entitled at the end.
-func (a *Amendments) Check(o *Order) error {
+func (a *Entitlements) Check(o *Order) error {
 	switch {
 	case !a.manifest.Covers(o.Office, a.office):
 		return cannotAmend("it is addressed to %s", a.manifest.Offices[o.Office].ID)
@@ -218,7 +218,7 @@ func (a *Amendments) Check(o *Order) error {
 	return nil
 }
 
-func (a *Amendments) checkExtension(e *Extension) error {
+func (a *Entitlements) checkExtension(e *Extension) error {
 	switch {
 	case a.closed && !e.Paper:
 		return cannotAmend("the office has closed this referendum online, which is final. To extend its paper polls, give --paper")
@@ -231,14 +231,14 @@ func (a *Amendments) checkExtension(e *Extension) error {
 }
 
 // closesFor returns the closing time that an extension would move.
-func (a *Amendments) closesFor(e *Extension) time.Time {
+func (a *Entitlements) closesFor(e *Extension) time.Time {
 	if e.Paper {
 		return a.LastPoll()
 	}
 	return a.closes
 }
 
-func (a *Amendments) checkCancellation(c *Cancellation) error {
+func (a *Entitlements) checkCancellation(c *Cancellation) error {
 	switch place, found := a.roll.Index(c.Credential); {
 	case !found:
 		return cannotAmend("the credential is not on the roll")
@@ -258,7 +258,7 @@ func (a *Amendments) checkCancellation(c *Cancellation) error {
 	return nil
 }
 
-func (a *Amendments) checkReplacement(lost int, replacement sig.PublicKey) error {
+func (a *Entitlements) checkReplacement(lost int, replacement sig.PublicKey) error {
 	if err := a.checkSpare("replacement", replacement); err != nil {
 		return err
 	}
@@ -268,7 +268,7 @@ func (a *Amendments) checkReplacement(lost int, replacement sig.PublicKey) error
 	return nil
 }
 
-func (a *Amendments) checkSpare(what string, credential sig.PublicKey) error {
+func (a *Entitlements) checkSpare(what string, credential sig.PublicKey) error {
 	switch place, found := a.roll.Index(credential); {
 	case !found || !a.isSpare(place):
 		return cannotAmend("the %s is not of the roll's reserve", what)
@@ -278,7 +278,7 @@ func (a *Amendments) checkSpare(what string, credential sig.PublicKey) error {
 	return nil
 }
 
-func (a *Amendments) checkReinstatement(r *Reinstatement) error {
+func (a *Entitlements) checkReinstatement(r *Reinstatement) error {
 	switch place, found := a.roll.Index(r.Credential); {
 	case !found || a.Cause(place) == "":
 		return cannotAmend("the credential is not cancelled")
@@ -290,7 +290,7 @@ func (a *Amendments) checkReinstatement(r *Reinstatement) error {
 	return nil
 }
 
-func (a *Amendments) checkAdmission(admission *Admission) error {
+func (a *Entitlements) checkAdmission(admission *Admission) error {
 	former, fromHere := a.roll.Index(admission.Formerly())
 	d := admission.Departure
 	switch withinBox := d != nil && d.From == a.office; {
@@ -310,10 +310,10 @@ func (a *Amendments) checkAdmission(admission *Admission) error {
 }
 
 // hasLeft reports whether a place that is said to have moved within its box has no vote in the referendum, and never will.
-func (a *Amendments) hasLeft(place int) bool { return a.Cause(place) == Moved || !a.asks(place) }
+func (a *Entitlements) hasLeft(place int) bool { return a.Cause(place) == Moved || !a.asks(place) }
 
 // checkDelegation refuses a key that has been revoked, or anybody could send its delegation again.
-func (a *Amendments) checkDelegation(d *Delegation) error {
+func (a *Entitlements) checkDelegation(d *Delegation) error {
 	switch _, known := a.desks[d.Desk]; {
 	case known:
 		return cannotAmend("this key has been delegated before, so make a new one")
@@ -323,7 +323,7 @@ func (a *Amendments) checkDelegation(d *Delegation) error {
 	return nil
 }
 
-func (a *Amendments) checkDelegated(desk sig.PublicKey) error {
+func (a *Entitlements) checkDelegated(desk sig.PublicKey) error {
 	switch good, known := a.desks[desk]; {
 	case !known:
 		return cannotAmend("officials have not delegated this key")
@@ -334,7 +334,7 @@ func (a *Amendments) checkDelegated(desk sig.PublicKey) error {
 }
 
 // Apply carries out an order that has passed Check. It returns the places that it has cancelled, in the order of their credentials.
-func (a *Amendments) Apply(o *Order) (ended []int) {
+func (a *Entitlements) Apply(o *Order) (ended []int) {
 	done := Amended{RollChanges: rollChangeOf(o)}
 	switch {
 	case o.Extend != nil && o.Extend.Paper:
@@ -373,7 +373,7 @@ func (a *Amendments) Apply(o *Order) (ended []int) {
 	return ended
 }
 
-func (a *Amendments) register(cards []sig.PublicKey) (taken []int) {
+func (a *Entitlements) register(cards []sig.PublicKey) (taken []int) {
 	for _, card := range cards {
 		if place, found := a.roll.Index(card); found && a.Entitled(place) && !a.voted(place) {
 			a.cancel(place, Paper)
@@ -383,14 +383,14 @@ func (a *Amendments) register(cards []sig.PublicKey) (taken []int) {
 	return taken
 }
 
-func (a *Amendments) grant(credential sig.PublicKey) (place int) {
+func (a *Entitlements) grant(credential sig.PublicKey) (place int) {
 	place, _ = a.roll.Index(credential)
 	a.set(place, granted)
 	a.entitled++
 	return place
 }
 
-func (a *Amendments) cancel(place int, cause Cause) {
+func (a *Entitlements) cancel(place int, cause Cause) {
 	a.set(place, cancelled+right(slices.Index(Causes, cause)))
 	a.entitled--
 	if cause == Paper && a.paper != nil {
@@ -398,7 +398,7 @@ func (a *Amendments) cancel(place int, cause Cause) {
 	}
 }
 
-func (a *Amendments) set(place int, r right) {
+func (a *Entitlements) set(place int, r right) {
 	if a.rights == nil {
 		a.rights = make(rights, a.roll.Len())
 	}

@@ -79,15 +79,15 @@ func (g *group) expectRebuild(within time.Duration) {
 	g.settle()
 }
 
-// minorities returns as many machines of each witness office as it may lose.
+// minorities returns as many machines of each keeper office as it may lose.
 func (g *group) minorities() (machines []*world.Machine) {
-	for i, office := range slices.Collect(slices.Chunk(g.witnesses, len(g.machines))) {
+	for i, office := range slices.Collect(slices.Chunk(g.keepers, len(g.machines))) {
 		machines = append(machines, office[i:i+len(office)/2]...)
 	}
 	return machines
 }
 
-// Every office has lost as many replicas as it may, among them its witnesses'.
+// Every office has lost as many replicas as it may, among them its keepers'.
 func TestMinorityDeadAndTheRestRestart(t *testing.T) {
 	for seed := range uint64(60) {
 		g := newGroup(t, seed, 3+2*int(seed%2))
@@ -123,14 +123,14 @@ func TestSourceDiesDuringTheCopy(t *testing.T) {
 // The second holds them too, and is then restored. The office stays cut off from all but the first until mend.
 func (g *group) commitAtFirstKeeper(entries ...string) (mend func()) {
 	g.t.Helper()
-	forget, mendRest := backUp(g.witnesses[3:6]...), g.sever(g.machines, g.witnesses[6:])
+	forget, mendRest := backUp(g.keepers[3:6]...), g.sever(g.machines, g.keepers[6:])
 	g.commit(entries...)
-	mendSecond := g.sever(g.machines, g.witnesses[3:6])
+	mendSecond := g.sever(g.machines, g.keepers[3:6])
 	forget()
 	return func() { mendSecond(); mendRest() }
 }
 
-// onlyOneOfficeHears lets the witnesses of only one office know of an entry, and then has them answer late.
+// onlyOneOfficeHears lets the keepers of only one office know of an entry, and then has them answer late.
 // It returns what puts the office back to before that entry.
 func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *group, restore func()) {
 	g = newGroup(t, 1, 3)
@@ -144,13 +144,13 @@ func onlyOneOfficeHears(t *testing.T, election bool, lag time.Duration) (g *grou
 	mend := g.commitAtFirstKeeper("saved", "and known to count")
 	cutPower(g.machines...)
 	mend()
-	for _, m := range g.witnesses[:3] {
+	for _, m := range g.keepers[:3] {
 		m.Lag = lag
 	}
 	return g, restore
 }
 
-func TestRestoreThatOnlySlowWitnessesKnowOf(t *testing.T) {
+func TestRestoreThatOnlySlowKeepersKnowOf(t *testing.T) {
 	for _, lag := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
 		for _, election := range []bool{false, true} {
 			g, restore := onlyOneOfficeHears(t, election, lag)
@@ -166,7 +166,7 @@ func TestFederationComesBackInAnyOrder(t *testing.T) {
 		g.commit("a")
 		g.propose(0, "in flight")
 		g.Run(g.Between(0, 8*time.Millisecond))
-		for _, m := range slices.Concat(g.machines[1:], g.witnesses) {
+		for _, m := range slices.Concat(g.machines[1:], g.keepers) {
 			m.CutPower()
 			g.After(g.Between(0, time.Minute), m.Start)
 		}
@@ -176,44 +176,44 @@ func TestFederationComesBackInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestNewOfficeIsReadyBeforeTheOpeningAndWritesOnceItHasReadItsWitnesses(t *testing.T) {
+func TestNewOfficeIsReadyBeforeTheOpeningAndWritesOnceItHasReadItsKeepers(t *testing.T) {
 	g := newGroup(t, 1, 3)
-	cutPower(slices.Concat(g.machines, g.witnesses)...)
+	cutPower(slices.Concat(g.machines, g.keepers)...)
 	for _, m := range g.machines {
 		m.Skew = federationtest.Opens.Add(-time.Hour).Sub(g.Wall())
 	}
 	restore := backUp(g.machines...)
-	start(slices.Concat(g.machines, g.witnesses[:3])...)
+	start(slices.Concat(g.machines, g.keepers[:3])...)
 	g.expectStall("")
 	if s := g.node(0).Status(); !s.Ready || s.Waiting != "" || s.Leading || g.node(2).Status().Leader != 0 || !strings.Contains(s.Alarm, "only 3 of the office's 9 keepers") {
 		t.Fatalf("replica 0 says %+v", s)
 	}
-	start(g.witnesses[3:6]...)
+	start(g.keepers[3:6]...)
 	g.expectStall("")
-	start(g.witnesses[6:8]...)
+	start(g.keepers[6:8]...)
 	g.expectService(5 * time.Second)
 
 	// Orders are taken before the opening, so an empty log may be an old one.
-	cutPower(g.witnesses...)
-	start(g.witnesses[6:]...)
+	cutPower(g.keepers...)
+	start(g.keepers[6:]...)
 	counted := g.committed
 	g.committed = nil // it is ready with its empty log, and has nothing to serve
 	restore()
 	g.expectStall("")
 	g.committed = counted
-	start(g.witnesses[:3]...)
+	start(g.keepers[:3]...)
 	g.expectStall("waiting to hear that its disk is not old", 0)
-	start(g.witnesses[3:6]...)
+	start(g.keepers[3:6]...)
 	g.expectRebuild(5 * time.Second)
 }
 
-func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
+func TestNothingCountsWithoutTheKeepers(t *testing.T) {
 	for name, c := range map[string]struct{ victim, speaker int }{"to elect": {0, 1}, "to commit": {2, 0}, "with all replicas": {-1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1, 3)
 			g.settle()
 			g.Run(time.Second)
-			cutPower(append(g.minorities(), g.witnesses[1])...)
+			cutPower(append(g.minorities(), g.keepers[1])...)
 			if c.victim >= 0 {
 				g.machines[c.victim].Kill()
 			}
@@ -224,13 +224,13 @@ func TestNothingCountsWithoutTheWitnesses(t *testing.T) {
 			if len(g.leaders) != 1 {
 				t.Fatalf("the leaders by term were %v", g.leaders)
 			}
-			g.witnesses[0].Start()
+			g.keepers[0].Start()
 			g.expectService(5 * time.Second)
 		})
 	}
 }
 
-// lateNote has replicas 0 and 2 sync an entry, and holds back the witnesses' note of
+// lateNote has replicas 0 and 2 sync an entry, and holds back the keepers' note of
 // it. Then 0 is cut off from its office, and 2 loses the entry. Nobody
 // is elected before the given time.
 func lateNote(t *testing.T, electFrom time.Duration) (g *group, deliver, mend func()) {
@@ -239,7 +239,7 @@ func lateNote(t *testing.T, electFrom time.Duration) (g *group, deliver, mend fu
 	g.Run(time.Second)
 	rewind, late := backUp(g.machines[2]), true
 	g.Drop = func(e world.Event) bool {
-		return late && e.Message == host.KindWitness && e.Machine == g.machines[0].ID ||
+		return late && e.Message == host.KindKeeper && e.Machine == g.machines[0].ID ||
 			raftMessage(e).GetType() == pb.MsgPreVote && g.Now() < electFrom
 	}
 	mend1 := g.cutOff(0, 1)
@@ -252,7 +252,7 @@ func lateNote(t *testing.T, electFrom time.Duration) (g *group, deliver, mend fu
 
 func TestNoteThatComesAfterAnElectionIsRefused(t *testing.T) {
 	g, deliver, mend := lateNote(t, 0)
-	held := g.Drop // the successor gets no entry to the witnesses before the late note comes
+	held := g.Drop // the successor gets no entry to the keepers before the late note comes
 	g.Drop = func(e world.Event) bool { return held(e) || raftMessage(e).GetType() == pb.MsgApp }
 	g.await("a successor", 2200*time.Millisecond, func() bool { return g.node(1).Status().Leader > 0 })
 	deliver()
@@ -289,11 +289,11 @@ func TestMissingLeaderIsDeposed(t *testing.T) {
 	}
 }
 
-// Only six witnesses hear of an entry that replica 1 lacks. Replica 0 then dies,
+// Only six keepers hear of an entry that replica 1 lacks. Replica 0 then dies,
 // replica 2 loses the entry, and so do some of the six, while the others are away.
-func TestWitnessesThatForget(t *testing.T) {
+func TestKeepersThatForget(t *testing.T) {
 	for name, c := range map[string]struct {
-		forget func(g *group, rewind func(witnesses ...int))
+		forget func(g *group, rewind func(keepers ...int))
 		away   int
 		reason string // for a stall, or empty if the others are a reading and give the entry back
 	}{
@@ -303,20 +303,20 @@ func TestWitnessesThatForget(t *testing.T) {
 		"and the other office is away":  {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 3, "from more keepers"},
 		"and so is their third":         {func(_ *group, rewind func(...int)) { rewind(0, 1) }, 4, "from more keepers"},
 		"all are wiped": {func(g *group, _ func(...int)) {
-			wipe(g.witnesses[:6]...)
-			cutPower(g.witnesses[:6]...)
-			start(g.witnesses[:6]...)
+			wipe(g.keepers[:6]...)
+			cutPower(g.keepers[:6]...)
+			start(g.keepers[:6]...)
 		}, 0, "from more keepers"},
 		"all are damaged": {func(g *group, _ func(...int)) {
-			for _, m := range g.witnesses[:6] {
+			for _, m := range g.keepers[:6] {
 				m.Kill()
 				m.Disk.Flip(keeper.FileName(0), 8*700)
 				m.Start()
 			}
 		}, 0, "from more keepers"},
 		"all lose power": {func(g *group, _ func(...int)) {
-			cutPower(g.witnesses[:6]...)
-			start(g.witnesses[:6]...)
+			cutPower(g.keepers[:6]...)
+			start(g.keepers[:6]...)
 		}, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -324,22 +324,22 @@ func TestWitnessesThatForget(t *testing.T) {
 			g.commit("a", "b", "c")
 			g.Run(time.Second)
 			var rewinds []func()
-			for _, m := range g.witnesses {
+			for _, m := range g.keepers {
 				rewinds = append(rewinds, backUp(m))
 			}
 			rewind := backUp(g.machines[2])
-			cutPower(g.witnesses[6:]...)
+			cutPower(g.keepers[6:]...)
 			g.cutOff(0, 1)
 			g.commit("saved")
 			g.machines[0].CutPower()
 			g.machines[2].Kill()
-			c.forget(g, func(witnesses ...int) {
-				for _, i := range witnesses {
+			c.forget(g, func(keepers ...int) {
+				for _, i := range keepers {
 					rewinds[i]()
 				}
 			})
-			cutPower(g.witnesses[6-c.away : 6]...)
-			start(g.witnesses[6:]...)
+			cutPower(g.keepers[6-c.away : 6]...)
+			start(g.keepers[6:]...)
 			rewind()
 			if c.reason == "" {
 				g.expectService(5 * time.Second)
@@ -350,12 +350,12 @@ func TestWitnessesThatForget(t *testing.T) {
 	}
 }
 
-func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
+func TestKeeperAnswersOnlyAfterItsSync(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
 	g.Run(time.Second)
 	g.machines[2].Kill()
-	for _, m := range g.witnesses {
+	for _, m := range g.keepers {
 		g.After(30*time.Second, m.Disk.Hang())
 	}
 	g.propose(0, "a")
@@ -363,10 +363,10 @@ func TestWitnessAnswersOnlyAfterItsSync(t *testing.T) {
 	g.await("the commit", 11*time.Second, func() bool { return g.isCommitted("a") })
 }
 
-func TestTheAlarmNamesOnlyTheSilentWitnesses(t *testing.T) {
+func TestTheAlarmNamesOnlyTheSilentKeepers(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	for _, m := range append(g.minorities()[1:], g.witnesses[3], g.witnesses[6], g.witnesses[0]) {
+	for _, m := range append(g.minorities()[1:], g.keepers[3], g.keepers[6], g.keepers[0]) {
 		m.Kill()
 	}
 	g.keepBusy(5 * time.Second)
@@ -376,21 +376,21 @@ func TestTheAlarmNamesOnlyTheSilentWitnesses(t *testing.T) {
 	}
 }
 
-func TestReplacedWitnessesLearnFromAnIdleOffice(t *testing.T) {
+func TestReplacedKeepersLearnFromAnIdleOffice(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	restore := backUp(g.machines...)
 	g.commit("saved")
 	g.Run(time.Second)
-	wipe(g.witnesses...)
+	wipe(g.keepers...)
 	g.Run(time.Second)
 	restore()
 	g.expectRebuild(time.Second)
 }
 
-func TestWitnessCannotInventAnEntry(t *testing.T) {
+func TestKeeperCannotInventAnEntry(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	liar, lies := g.witnesses[0].ID, 0
+	liar, lies := g.keepers[0].ID, 0
 	g.Drop = func(e world.Event) bool {
 		if e.Machine != liar {
 			return false
@@ -405,7 +405,7 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 	cutPower(g.machines...)
 	start(g.machines...)
 	if g.expectService(5 * time.Second); lies == 0 {
-		t.Error("the witness never lied")
+		t.Error("the keeper never lied")
 	}
 }
 
@@ -413,7 +413,7 @@ func TestWitnessCannotInventAnEntry(t *testing.T) {
 func newGroupNear(t *testing.T, nearest int) *group {
 	g := newGroup(t, 1, 3)
 	g.settle()
-	for i, m := range g.witnesses {
+	for i, m := range g.keepers {
 		if i/3 != nearest && i/3 != (nearest+1)%3 {
 			m.Lag = time.Second
 		}
@@ -422,7 +422,7 @@ func newGroupNear(t *testing.T, nearest int) *group {
 }
 
 // The first entry may go to an office that has just become slow, and then to all.
-func TestOfficeWaitsOnlyForItsTwoNearestWitnessOffices(t *testing.T) {
+func TestOfficeWaitsOnlyForItsTwoNearestKeeperOffices(t *testing.T) {
 	for nearest := range 3 {
 		g := newGroupNear(t, nearest)
 		for n, limit := 0, 45*time.Millisecond; n < 500; n, limit = n+1, 9*time.Millisecond {

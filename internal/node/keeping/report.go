@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"fmt"
@@ -62,7 +62,7 @@ func readReports(in *wire.Reader) []KeeperReport {
 // FindFalseReport returns the position of a report that its keeper has not signed, or -1 if all are true.
 // It checks them together, which takes a quarter of the time for the eight of a certificate.
 func (c Checker) FindFalseReport(reports []KeeperReport) int {
-	keepers, digests := c.Manifest.Witnesses(c.Office), make([]sig.Digest, len(reports))
+	keepers, digests := c.Manifest.KeeperReplicas(c.Office), make([]sig.Digest, len(reports))
 	var batch sig.Batch
 	for i, r := range reports {
 		if r.Keeper >= len(keepers) {

@@ -1,15 +1,15 @@
-// Package witness is the rule by which replicas of other offices, the witnesses,
+// Package keeping is the rule by which replicas of other offices, the keepers,
 // keep an office from going on without an entry that has counted.
 //
 // Raft is content with a majority. That is not enough here, since a majority may be
 // put back on old disks and not know it. So a candidate or a leader tells the
-// witnesses in a [Note] what its majority has agreed to, and that counts only once
+// keepers in a [Note] what its majority has agreed to, and that counts only once
 // enough of them hold the note. A replica that may be on an old disk reads enough
 // of them to meet every such note. [Rule] says how many are enough.
 //
 // The package has no clock, socket, disk or Raft. Its functions take what the caller
 // has observed and return a decision. The package replica observes and acts.
-package witness
+package keeping
 
 import (
 	"slices"
@@ -18,30 +18,30 @@ import (
 	"referendum/internal/base/smallset"
 )
 
-// A Panel has the witnesses of one office, as a set for each office that they are in.
-// Witnesses are numbered as the manifest lists them. Their offices are numbered by
+// A Panel has the keepers of one office, as a set for each office that they are in.
+// Keepers are numbered as the manifest lists them. Their offices are numbered by
 // their place here, and the last of them breaks a tie.
 type Panel []smallset.Set
 
 // PanelOf returns an office's panel, and the index in the manifest of each office in it. The parent comes last.
 func PanelOf(m *federation.Manifest, office int) (p Panel, offices []int) {
-	offices = m.WitnessOffices(office)
+	offices = m.KeeperOffices(office)
 	if i := slices.Index(offices, m.Offices[office].Parent); i >= 0 {
 		offices = append(slices.Delete(offices, i, i+1), m.Offices[office].Parent)
 	}
 	p = make(Panel, len(offices))
-	for witness, id := range m.Witnesses(office) {
+	for keeper, id := range m.KeeperReplicas(office) {
 		place := slices.Index(offices, id.Office)
-		p[place] = p[place].With(witness, true)
+		p[place] = p[place].With(keeper, true)
 	}
 	return p, offices
 }
 
-// A Depth is in how many offices a written note and a reading share a sound witness.
+// A Depth is in how many offices a written note and a reading share a sound keeper.
 type Depth int
 
 // One shared office is enough to notice a restore. But an office that goes on without a
-// replica also relies on its witnesses against a single old disk of its own, and the
+// replica also relies on its keepers against a single old disk of its own, and the
 // office that is restored may then be one of theirs. That takes two.
 // Shallow is the depth of the light path, and Deep that of the strict one.
 const (
@@ -57,18 +57,18 @@ func DepthFor(allReplicas bool) Depth {
 	return Deep
 }
 
-// WholeOffices returns the offices that have all their replicas among some witnesses.
-func (p Panel) WholeOffices(witnesses smallset.Set) (offices smallset.Set) {
+// WholeOffices returns the offices that have all their replicas among some keepers.
+func (p Panel) WholeOffices(keepers smallset.Set) (offices smallset.Set) {
 	for office, members := range p {
-		offices = offices.With(office, members&witnesses == members)
+		offices = offices.With(office, members&keepers == members)
 	}
 	return offices
 }
 
-// MajorityOffices returns the offices that have a majority among some witnesses.
-func (p Panel) MajorityOffices(witnesses smallset.Set) (offices smallset.Set) {
+// MajorityOffices returns the offices that have a majority among some keepers.
+func (p Panel) MajorityOffices(keepers smallset.Set) (offices smallset.Set) {
 	for office, members := range p {
-		offices = offices.With(office, 2*(members&witnesses).Len() > members.Len())
+		offices = offices.With(office, 2*(members&keepers).Len() > members.Len())
 	}
 	return offices
 }

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"slices"
@@ -64,7 +64,7 @@ func TestOnlyTheOwnerOfATermMakesItAFence(t *testing.T) {
 	}
 }
 
-func TestWitnessTakesNoForgedNoteFromALeaderOrAPeer(t *testing.T) {
+func TestKeeperTakesNoForgedNoteFromALeaderOrAPeer(t *testing.T) {
 	sound := signedNote(headAt(2, 7), 1)
 	forged := sound
 	forged.Term++
@@ -124,7 +124,7 @@ func TestMemoryOfVersion1IsBelievedButNotTaken(t *testing.T) {
 		t.Errorf("read as %+v", m)
 	}
 	if _, err := (Memory{}).Accept(checker, m.Reached, false); err == nil {
-		t.Error("a witness takes one replica's note")
+		t.Error("a keeper takes one replica's note")
 	}
 }
 

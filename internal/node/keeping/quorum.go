@@ -1,28 +1,28 @@
-package witness
+package keeping
 
 import (
 	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 )
 
-// A Rule says which witnesses are enough, for one log at one moment.
+// A Rule says which keepers are enough, for one log at one moment.
 //
-// A minority of each witness office may be on old disks without knowing it, so two
-// majorities of one office may share no sound witness. A whole office and a majority
+// A minority of each keeper office may be on old disks without knowing it, so two
+// majorities of one office may share no sound keeper. A whole office and a majority
 // of it always do. Every case of [Rule.IsWritten] meets every case of [Rule.IsRead]
 // in a majority of as many offices as the depth says, even if each lacks the offices that are [Spare].
 type Rule struct {
 	Panel   Panel
 	LeftOut LeftOut
-	// Blank holds the witnesses that have said that they lost their memory.
+	// Blank holds the keepers that have said that they lost their memory.
 	Blank smallset.Set
 	// Skipped holds the offices that the officials have ordered to do without. It bears only on what all replicas take part in.
 	Skipped smallset.Set
-	// Silent holds the witnesses that have owed an answer for so long that their office could be left out.
+	// Silent holds the keepers that have owed an answer for so long that their office could be left out.
 	Silent smallset.Set
 	// Late holds those that have owed an entry for as long, although they may answer.
 	Late smallset.Set
-	// Unsure holds the witnesses that may be on old disks: no leader has found their copies current since they started.
+	// Unsure holds the keepers that may be on old disks: no leader has found their copies current since they started.
 	Unsure smallset.Set
 	// AfterLoss says that the office knows that its own disks are old or empty.
 	AfterLoss bool
@@ -35,8 +35,8 @@ func (p Panel) RuleFor(l Lists) Rule {
 	return Rule{Panel: p, LeftOut: l.LeftOut()}
 }
 
-// IsWritten reports whether every later reading will meet a note that some witnesses hold, even if one of their offices loses it.
-// If it is written deep, they also share a witness with any others who hold a note deep.
+// IsWritten reports whether every later reading will meet a note that some keepers hold, even if one of their offices loses it.
+// If it is written deep, they also share a keeper with any others who hold a note deep.
 func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
 	if d == Shallow && !r.hasTwoCopies(holders) { // a deep note has them by each list
 		return false
@@ -73,7 +73,7 @@ func (r Rule) spared() smallset.Set {
 	return named
 }
 
-// CanWriteList reports whether some witnesses could hold a new list.
+// CanWriteList reports whether some keepers could hold a new list.
 func (r Rule) CanWriteList(next Absence, holders smallset.Set, d Depth) bool {
 	r.LeftOut.InEither.Offices |= next.Offices
 	return r.IsWritten(holders, d)
@@ -91,10 +91,10 @@ func (r Rule) shutsOutEarlierTerms(holders smallset.Set) bool {
 	return lacking.Len() < copies
 }
 
-// isEverybody reports whether some witnesses are all that still exist. Only an order says that an
+// isEverybody reports whether some keepers are all that still exist. Only an order says that an
 // office is gone. A list does not, since an old disk cannot know that the office was taken back.
-func (r Rule) isEverybody(witnesses smallset.Set) bool {
-	whole := r.Panel.WholeOffices(witnesses)
+func (r Rule) isEverybody(keepers smallset.Set) bool {
+	whole := r.Panel.WholeOffices(keepers)
 	return whole&^r.Skipped != 0 && r.Panel.isEveryOffice(whole|r.Skipped)
 }
 
@@ -119,12 +119,12 @@ func (p Panel) isWrittenBy(list Absence, holders smallset.Set, d Depth) bool {
 		return false
 	default:
 		// These have a majority of whichever offices a reading has whole. But a reading may
-		// also skip the witnesses that are left out, so enough majorities must do without them.
-		return (p.MajorityOffices(holders&^list.Witnesses) & listed).Len() >= needed
+		// also skip the keepers that are left out, so enough majorities must do without them.
+		return (p.MajorityOffices(holders&^list.Keepers) & listed).Len() >= needed
 	}
 }
 
-// IsRead reports whether some witnesses, between them, know of every note that was written.
+// IsRead reports whether some keepers, between them, know of every note that was written.
 func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 	heard = r.withoutBlankOffices(heard)
 	if !r.allowsForReturns(heard, d) {
@@ -137,14 +137,14 @@ func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 }
 
 // withoutBlankOffices drops the offices that have lost most of their disks. Such a one knows nothing until it is told again.
-func (r Rule) withoutBlankOffices(witnesses smallset.Set) smallset.Set {
+func (r Rule) withoutBlankOffices(keepers smallset.Set) smallset.Set {
 	blank := r.Panel.MajorityOffices(r.Blank)
 	for office, members := range r.Panel {
 		if blank.Has(office) {
-			witnesses &^= members
+			keepers &^= members
 		}
 	}
-	return witnesses
+	return keepers
 }
 
 // allowsForReturns reports whether a reading can do without those left-out offices that it lacks.
@@ -168,13 +168,13 @@ func (r Rule) allowsForReturns(heard smallset.Set, d Depth) bool {
 		// Only an office that an order skips may remember that it was taken back, and no order has given it up.
 		return false
 	default:
-		// It took an order that gave up a listed office. The one that was left then held the list whole, so one sure witness of each will do.
+		// It took an order that gave up a listed office. The one that was left then held the list whole, so one sure keeper of each will do.
 		// Without a sign of a loss this is just what a power cut looks like, and the officials answer for their order.
 		return !r.AfterLoss || r.Panel.WholeOffices(^sure)&listed == 0
 	}
 }
 
-// isReadWithoutSkipped reports whether some witnesses know of every note, unless it relied on a skipped office. The officials answer for that.
+// isReadWithoutSkipped reports whether some keepers know of every note, unless it relied on a skipped office. The officials answer for that.
 func (r Rule) isReadWithoutSkipped(heard smallset.Set, d Depth) bool {
 	last, before := r.LeftOut.Last, r.LeftOut.Before
 	last.Offices, before.Offices = last.Offices|r.Skipped, before.Offices|r.Skipped
@@ -195,12 +195,12 @@ func (p Panel) isReadBy(list Absence, heard smallset.Set, d Depth) bool {
 		// The majorities meet a note in whole offices, and the whole offices meet a note in majorities.
 		return true
 	default:
-		// Otherwise it takes all the witnesses that any writer can have counted on.
-		return (listed &^ p.WholeOffices(heard|list.Witnesses)).Len() <= spare
+		// Otherwise it takes all the keepers that any writer can have counted on.
+		return (listed &^ p.WholeOffices(heard|list.Keepers)).Len() <= spare
 	}
 }
 
-// LastWritten returns the last entry of a term that is written, or 0, given the last that each witness holds.
+// LastWritten returns the last entry of a term that is written, or 0, given the last that each keeper holds.
 func (r Rule) LastWritten(term uint64, holds []disklog.Position, d Depth) uint64 {
 	last := disklog.Position{Term: term}
 	for _, candidate := range holds {
@@ -208,8 +208,8 @@ func (r Rule) LastWritten(term uint64, holds []disklog.Position, d Depth) uint64
 			continue
 		}
 		var holders smallset.Set
-		for witness, held := range holds {
-			holders = holders.With(witness, held.Compare(candidate) >= 0)
+		for keeper, held := range holds {
+			holders = holders.With(keeper, held.Compare(candidate) >= 0)
 		}
 		if r.IsWritten(holders, d) {
 			last = candidate

@@ -17,36 +17,36 @@ func (m *Manifest) mostKeepers() int {
 	return MaxKeepers
 }
 
-// WitnessOffices returns an office's keepers: the other offices that remember how far its log has come.
+// KeeperOffices returns an office's keepers: the other offices that remember how far its log has come.
 // Its [Manifest.Holders] are among them, and so is its parent, which lets it close when those are all gone.
 // The caller may change the list.
-func (m *Manifest) WitnessOffices(office int) []int { return slices.Clone(m.Offices[office].Keepers) }
+func (m *Manifest) KeeperOffices(office int) []int { return slices.Clone(m.Offices[office].Keepers) }
 
 // OtherKeepers returns the keepers of an office that are neither its holders nor its parent.
 func (m *Manifest) OtherKeepers(office int) []int {
-	return slices.DeleteFunc(m.WitnessOffices(office), func(keeper int) bool { return keeper == m.Offices[office].Parent || m.HoldsFor(keeper, office) })
+	return slices.DeleteFunc(m.KeeperOffices(office), func(keeper int) bool { return keeper == m.Offices[office].Parent || m.HoldsFor(keeper, office) })
 }
 
-// Witnesses returns all replicas of an office's [Manifest.WitnessOffices].
-func (m *Manifest) Witnesses(office int) (witnesses []ReplicaID) {
-	for _, other := range m.WitnessOffices(office) {
+// KeeperReplicas returns all replicas of an office's [Manifest.KeeperOffices].
+func (m *Manifest) KeeperReplicas(office int) (keepers []ReplicaID) {
+	for _, other := range m.KeeperOffices(office) {
 		for replica := range m.Offices[other].Replicas {
-			witnesses = append(witnesses, ReplicaID{other, replica})
+			keepers = append(keepers, ReplicaID{other, replica})
 		}
 	}
-	return witnesses
+	return keepers
 }
 
-// Witnessed returns the offices that have a replica among their [Manifest.Witnesses].
-func (m *Manifest) Witnessed(witness ReplicaID) []int {
-	if !m.HasReplica(witness) {
+// KeptBy returns the offices that have a replica among their [Manifest.KeeperReplicas].
+func (m *Manifest) KeptBy(keeper ReplicaID) []int {
+	if !m.HasReplica(keeper) {
 		return nil
 	}
-	return slices.Clone(m.kept[witness.Office])
+	return slices.Clone(m.kept[keeper.Office])
 }
 
 // indexKept turns the lists of keepers round. The offices that name a keeper first come first,
-// and so on, which is the order that Witnessed has had under every version.
+// and so on, which is the order that KeptBy has had under every version.
 func (m *Manifest) indexKept() {
 	m.kept = make([][]int, len(m.Offices))
 	for position := range MaxKeepers {

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"testing"
@@ -30,7 +30,7 @@ func strayAt(index uint64) chain.Head {
 }
 
 func reportsBy(keepers string, term uint64, head chain.Head) (reports []KeeperReport) {
-	for place, id := range fourKeepers.Manifest.Witnesses(0) {
+	for place, id := range fourKeepers.Manifest.KeeperReplicas(0) {
 		if marked(keepers).Has(place) {
 			reports = append(reports, KeeperReport{place, SignReport(fourKeepers.Signer(id.Office, id.Replica), 0, Report{Term: term, Head: head})})
 		}

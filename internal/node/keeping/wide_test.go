@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"strings"
@@ -7,10 +7,10 @@ import (
 	"referendum/internal/base/smallset"
 )
 
-// A meeting says how a writer, a reader and their common list stand at one office of three witnesses.
+// A meeting says how a writer, a reader and their common list stand at one office of three keepers.
 type meeting struct{ writers, readers, leftOut smallset.Set }
 
-// meetings has one of each kind that the rule can tell apart, with as few witnesses in common as that kind allows.
+// meetings has one of each kind that the rule can tell apart, with as few keepers in common as that kind allows.
 // An office with less than a majority counts for nothing, so it stands here with none.
 func meetings() (all []meeting) {
 	type kind struct{ writers, listedWriters, readers, readersAndLeftOut int }
@@ -52,7 +52,7 @@ func TestEveryWideReadingMeetsEveryNote(t *testing.T) {
 		p, _ := picture(strings.Repeat("xxx ", offices))
 		met := 0
 		eachMeeting(meetings(), offices, meeting{}, func(m meeting) {
-			list := Absence{Witnesses: m.leftOut}
+			list := Absence{Keepers: m.leftOut}
 			rule := Rule{Panel: p, LeftOut: leftOutBy(list, list, true)}
 			for _, d := range []Depth{Shallow, Deep} {
 				if !rule.IsWritten(m.writers, d) || !rule.IsRead(m.readers, d) {
@@ -71,7 +71,7 @@ func TestEveryWideReadingMeetsEveryNote(t *testing.T) {
 	}
 }
 
-func TestWideDeepQuorumsShareAWitness(t *testing.T) {
+func TestWideDeepQuorumsShareAKeeper(t *testing.T) {
 	for offices := 5; offices <= 6; offices++ {
 		p, all := picture(strings.Repeat("xxx ", offices))
 		rule := p.RuleFor(settled)

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"math/rand/v2"
@@ -10,14 +10,14 @@ import (
 	"referendum/internal/node/disklog"
 )
 
-// picture reads witnesses that are drawn office by office: "xxx x.." has all of one office and one of another.
+// picture reads keepers that are drawn office by office: "xxx x.." has all of one office and one of another.
 func picture(text string) (p Panel, marked smallset.Set) {
-	witness := 0
+	keeper := 0
 	for office := range strings.FieldsSeq(text) {
 		var members smallset.Set
 		for _, mark := range office {
-			members, marked = members.With(witness, true), marked.With(witness, mark == 'x')
-			witness++
+			members, marked = members.With(keeper, true), marked.With(keeper, mark == 'x')
+			keeper++
 		}
 		p = append(p, members)
 	}
@@ -37,18 +37,18 @@ func listsOf(absences ...Absence) (l Lists) {
 }
 
 var (
-	nobody       = Absence{}
-	firstOffice  = Absence{Offices: marked("x")}
-	firstWitness = Absence{Witnesses: marked("x")}
-	settled      = listsOf(nobody, nobody)
+	nobody      = Absence{}
+	firstOffice = Absence{Offices: marked("x")}
+	firstKeeper = Absence{Keepers: marked("x")}
+	settled     = listsOf(nobody, nobody)
 )
 
-func TestWhichWitnessesAreEnough(t *testing.T) {
+func TestWhichKeepersAreEnough(t *testing.T) {
 	for _, c := range []struct {
-		name, witnesses string
-		lists           Lists
-		depth           Depth
-		written, read   bool
+		name, keepers string
+		lists         Lists
+		depth         Depth
+		written, read bool
 	}{
 		{"one whole office", "xxx ... ...", settled, Shallow, false, false},
 		{"one whole office and a majority", "xxx xx. ...", settled, Shallow, true, false},
@@ -69,9 +69,9 @@ func TestWhichWitnessesAreEnough(t *testing.T) {
 		{"an office out once is not counted on", "xxx ... ...", listsOf(nobody, firstOffice), Shallow, false, false},
 		{"an office out once must be heard", "... xxx xxx", listsOf(nobody, firstOffice), Shallow, true, false},
 		{"an office out twice need not be", "... xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, true},
-		{"a witness out once is not counted on", "xx.", listsOf(nobody, firstWitness), Shallow, false, false},
-		{"a witness out once must be heard", ".xx", listsOf(nobody, firstWitness), Shallow, true, false},
-		{"a witness out twice need not be", ".xx", listsOf(firstWitness, firstWitness), Shallow, true, true},
+		{"a keeper out once is not counted on", "xx.", listsOf(nobody, firstKeeper), Shallow, false, false},
+		{"a keeper out once must be heard", ".xx", listsOf(nobody, firstKeeper), Shallow, true, false},
+		{"a keeper out twice need not be", ".xx", listsOf(firstKeeper, firstKeeper), Shallow, true, true},
 		{"a new log and one office", "xxx ... ...", nil, Shallow, false, false},
 		{"a new log and most offices", "xxx xxx ...", nil, Shallow, true, false},
 		{"a new log and the first half", "xxx ...", nil, Shallow, false, false},
@@ -86,9 +86,9 @@ func TestWhichWitnessesAreEnough(t *testing.T) {
 		{"three of five while the sixth is being left out", "... ... ... xxx xxx xxx", listsOf(nobody, firstOffice), Shallow, false, false},
 		{"four of five", "... ... xxx xxx xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, true},
 	} {
-		p, witnesses := picture(c.witnesses)
+		p, keepers := picture(c.keepers)
 		rule := p.RuleFor(c.lists)
-		if written, read := rule.IsWritten(witnesses, c.depth), rule.IsRead(witnesses, c.depth); written != c.written || read != c.read {
+		if written, read := rule.IsWritten(keepers, c.depth), rule.IsRead(keepers, c.depth); written != c.written || read != c.read {
 			t.Errorf("%s: written is %v, and read is %v", c.name, written, read)
 		}
 	}
@@ -151,7 +151,7 @@ func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
 	}
 }
 
-func TestDeepQuorumsShareAWitness(t *testing.T) {
+func TestDeepQuorumsShareAKeeper(t *testing.T) {
 	for offices := 1; offices <= 4; offices++ {
 		p, all := picture(strings.Repeat("xxx ", offices))
 		for out := range p.Offices() {

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"referendum/internal/node/disklog"
@@ -7,15 +7,15 @@ import (
 
 const memoryVersion = 4
 
-// A Memory is all that a witness keeps of one office.
+// A Memory is all that a keeper keeps of one office.
 type Memory struct {
-	Known   bool   // false from a known loss of the witness's disk until a leader tells it of an entry
+	Known   bool   // false from a known loss of the keeper's disk until a leader tells it of an entry
 	Claim   Note   // the first note of the highest term
 	Reached Note   // the note of the furthest entry
 	Fence   uint64 // the last term whose claim was a [Fence]
 }
 
-// Accept returns the memory after the witness is told a note, which may be a claim that is a
+// Accept returns the memory after the keeper is told a note, which may be a claim that is a
 // fence. A note that changes nothing does no harm, so its signatures are not checked.
 func (m Memory) Accept(c Checker, n Note, isFence bool) (Memory, error) {
 	return m.changeTo(m.with(n, isFence), c, n)
@@ -60,7 +60,7 @@ func (m Memory) with(n Note, isFence bool) Memory {
 	return m
 }
 
-// Merge returns the memory that also knows all that a peer of the witness remembers.
+// Merge returns the memory that also knows all that a peer of the keeper remembers.
 // It checks each note that it takes over, so a lying peer cannot make one up.
 func (m Memory) Merge(c Checker, peer Memory) (Memory, error) {
 	next := m
@@ -95,7 +95,7 @@ func (m Memory) HeldFor(incarnation uint64) disklog.Position {
 	}
 }
 
-// HasRival reports whether the witness has given a term to another process than this one.
+// HasRival reports whether the keeper has given a term to another process than this one.
 func (m Memory) HasRival(term, incarnation uint64) bool {
 	return term > 0 && m.Claim.Term == term && m.Claim.Incarnation != incarnation
 }

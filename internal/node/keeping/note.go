@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"fmt"
@@ -55,11 +55,11 @@ func readAck(in *wire.Reader) SignedAck {
 	return ack
 }
 
-// A Note is what a process tells its office's witnesses. With the index 0 it
+// A Note is what a process tells its office's keepers. With the index 0 it
 // claims a term, in which a majority has voted for it. Otherwise it says that a
 // majority has synced that entry, which is of the process's own term.
 //
-// It has that majority's signatures, so that neither a witness nor a replica can make
+// It has that majority's signatures, so that neither a keeper nor a replica can make
 // one up, and with that stop an office whose logs are sound.
 type Note struct {
 	chain.Head
@@ -158,7 +158,7 @@ func (c Checker) CheckNote(n Note) error {
 	return nil
 }
 
-// CheckRemembered checks a note out of a witness's file. A majority has signed it, unless it is of release 0.6.0.
+// CheckRemembered checks a note out of a keeper's file. A majority has signed it, unless it is of release 0.6.0.
 // Any replica can sign in that release's form, so it counts only under a manifest which that release could run.
 func (c Checker) CheckRemembered(n Note) error {
 	if n.Signers == 1 && c.Manifest.Version <= federation.MixVersion {

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"errors"
@@ -120,5 +120,5 @@ func (j Judge) checkList(log Log, in *wire.Reader) error {
 	return j.CheckCertificate(log, c, 0)
 }
 
-// canWorkBy reports whether all witnesses together can hold a note by a list. Otherwise no list could ever follow it.
+// canWorkBy reports whether all keepers together can hold a note by a list. Otherwise no list could ever follow it.
 func (p Panel) canWorkBy(list Absence) bool { return p.isWrittenBy(list, ^smallset.Set(0), Deep) }

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import (
 	"referendum/internal/base/smallset"
@@ -6,7 +6,7 @@ import (
 
 // An Election is what a candidate knows once a majority has voted for it.
 //
-// Two notes may be written to different witnesses, so it is the replicas' logs that carry
+// Two notes may be written to different keepers, so it is the replicas' logs that carry
 // one leader's entries to the next. That works while the voters are sure: they are known
 // to have all that they ever acknowledged. A voter that missed a peer at its start is not,
 // since it may have lost an entry that only that peer has.
@@ -28,7 +28,7 @@ func (r Rule) readingDepth(e Election) Depth {
 	return DepthFor(e.isUnanimous() || hasOneKeeper && e.Informed.Len() >= majorityOf(e.Replicas))
 }
 
-// A Basis is the ground on which a candidate claims its term at the witnesses.
+// A Basis is the ground on which a candidate claims its term at the keepers.
 type Basis int
 
 const (
@@ -36,13 +36,13 @@ const (
 	NoBasis Basis = iota
 	// SureMajority means that the sure voters alone were a majority when it claimed.
 	SureMajority
-	// Fence means that it relies on a reading of the witnesses that hold its claim. No earlier
+	// Fence means that it relies on a reading of the keepers that hold its claim. No earlier
 	// leader can write past those. They remember the term, because a later candidate with no
 	// entry from beyond it may have its votes from processes that are gone.
 	Fence
 )
 
-// BasisFor chooses the ground for a claim, given the witnesses that have answered lately.
+// BasisFor chooses the ground for a claim, given the keepers that have answered lately.
 func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 	switch {
 	case e.Sure.Len() >= majorityOf(e.Replicas):
@@ -50,7 +50,7 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 	case r.IsRead(responsive, r.readingDepth(e)), e.isUnanimous() && r.isEverybody(responsive):
 		return Fence
 	case !r.LeftOut.HasList:
-		// A new office claims before its witnesses are set up, and waits for them.
+		// A new office claims before its keepers are set up, and waits for them.
 		return Fence
 	default:
 		// A fence that cannot be finished would keep out every later candidate too.
@@ -58,7 +58,7 @@ func (r Rule) BasisFor(e Election, responsive smallset.Set) Basis {
 	}
 }
 
-// IsElected reports whether the votes count, given the witnesses that hold the claim.
+// IsElected reports whether the votes count, given the keepers that hold the claim.
 // The caller has made sure that none of them knows of a longer log; see [Horizon.IsBeyond].
 func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 	unanimous := e.isUnanimous()
@@ -67,7 +67,7 @@ func (r Rule) IsElected(e Election, basis Basis, holders smallset.Set) bool {
 		// A later start could miss this term.
 		return false
 	case r.IsRead(holders, r.readingDepth(e)):
-		// These witnesses know of every entry that has counted, and none has named one that this log lacks.
+		// These keepers know of every entry that has counted, and none has named one that this log lacks.
 		return true
 	case unanimous && r.isEverybody(holders):
 		// Some have lost their memory, but nobody is left who could know more, or take an earlier leader's note.

@@ -1,4 +1,4 @@
-package witness
+package keeping
 
 import "testing"
 
@@ -18,9 +18,9 @@ func TestNextList(t *testing.T) {
 		{"an office is back", "xx. xxx xxx", out, nobody, ChangeList},
 		{"at most half are out", "... ...", out, firstOffice, KeepList},
 		{"offices do not swap in one step", "xxx ...", out, nobody, ChangeList},
-		{"a witness is gone, and two offices are whole", ".xx xxx xxx", settled, nobody, KeepList},
-		{"a witness is gone, and one office is whole", ".xx xxx", settled, firstWitness, ChangeList},
-		{"a witness is gone, and none is whole", ".xx", settled, firstWitness, ChangeList},
+		{"a keeper is gone, and two offices are whole", ".xx xxx xxx", settled, nobody, KeepList},
+		{"a keeper is gone, and one office is whole", ".xx xxx", settled, firstKeeper, ChangeList},
+		{"a keeper is gone, and none is whole", ".xx", settled, firstKeeper, ChangeList},
 	} {
 		p, present := picture(c.present)
 		seen := Attendance{Answered: present, Current: present, Present: present, PresentForOffice: present}
