@@ -90,4 +90,10 @@ func (t *turns) share() (passOn float64, others int, leads bool) {
 	return last.share.PassOn, last.share.Others, last.leads
 }
 
+// leads does not wait.
+func (t *turns) leads() bool {
+	last := t.recentReading()
+	return last != nil && last.status.Leader == t.self.Replica
+}
+
 func (t *turns) isLarge() bool { return protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large }

@@ -81,6 +81,21 @@ const (
 	PeerDoubt = time.Second
 )
 
+// The queue on a machine's own link, which other offices' replicas may share.
+const (
+	// A wait under ShortQueue counts as none. A longer one is measured every SoundingGap.
+	ShortQueue  = 100 * time.Millisecond
+	SoundingGap = 400 * time.Millisecond
+	// From LongQueue on, a replica leaves voters to its peers.
+	LongQueue = 200 * time.Millisecond
+	// A leader that has had such a queue for QueuedFor hands over to a peer that has none, but not
+	// within LeastLead of being handed the lead itself. A burst is shorter, and each handover voids the runs under way.
+	QueuedFor = time.Second
+	LeastLead = 30 * time.Second
+	// RetimeQueue is how often a leader finds out whether a relay or keeper that it passes over is still slow.
+	RetimeQueue = 5 * time.Second
+)
+
 // A replica's disk. If its peers' disks are far quicker, a replica steps aside in a write that
 // takes StuckWrite, or in the last of SlowWrites in a row that each take SlowWrite.
 const (
@@ -103,6 +118,8 @@ const (
 	// A slow line that is full loses packets, and TCP waits longer after each. So while a long message
 	// is slow on any link, all links to other offices have this many pulses in place of LinkPatience.
 	SlowLinkPatience = 20
+	// A link that is slow is better kept than dialled again. So its patience, and the limit of its dial, grow by LinkTrips round trips.
+	LinkTrips = 4
 	// LinkDialLimit ends a dial, with its handshake.
 	LinkDialLimit = 5 * time.Second
 	// NarrowDialLimit and three round trips end a dial that is to show whether short packets get through.

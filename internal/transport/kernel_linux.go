@@ -53,9 +53,13 @@ func pathOf(conn net.Conn) (p pathState) {
 	WithSocket(conn, func(fd int) {
 		if info, err := tcpInfo(fd); err == nil {
 			p = pathState{
-				inUse:     info.Unacked > 0 || info.Notsent_bytes > 0,
-				jammed:    info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment,
-				roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+				inUse:        info.Unacked > 0 || info.Notsent_bytes > 0,
+				jammed:       info.Retransmits >= jamTimeouts && info.Snd_mss > narrowSegment,
+				sentLately:   time.Duration(info.Last_data_sent)*time.Millisecond < 2*timing.LinkPulse,
+				roundTrip:    time.Duration(info.Rtt) * time.Microsecond,
+				shortestTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+				written:      info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes),
+				acknowledged: info.Bytes_acked,
 			}
 		}
 	})
@@ -85,6 +89,10 @@ func ackNow(conn net.Conn) { setTCPOption(conn, unix.TCP_QUICKACK, 1) }
 
 // holdForClose keeps what is written from now on until conn is closed, or for 200 ms, so that one packet carries both.
 func holdForClose(conn net.Conn) { setTCPOption(conn, unix.TCP_CORK, 1) }
+
+// keepLittleUnsent leaves what cannot be sent yet with the stream, where urgent messages overtake it.
+// The kernel would take megabytes, and on a full link a heartbeat would then wait for many seconds.
+func keepLittleUnsent(conn net.Conn) { setTCPOption(conn, unix.TCP_NOTSENT_LOWAT, mostUnsent) }
 
 // wakeAfter has a socket count as readable only once it holds so many bytes.
 func wakeAfter(fd uintptr, bytes int) { setOption(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(bytes)) }

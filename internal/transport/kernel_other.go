@@ -33,6 +33,8 @@ func ackNow(net.Conn) {}
 
 func holdForClose(net.Conn) {}
 
+func keepLittleUnsent(net.Conn) {}
+
 func wakeAfter(uintptr, int) {}
 
 // transfer reads or writes a socket that does not block.

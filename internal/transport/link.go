@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -105,7 +106,25 @@ func (l *link) dial(wait time.Duration) {
 		l.endDial(nil, errReplaced)
 		return
 	}
-	l.endDial(l.open(l.peers.ctx, timing.LinkDialLimit))
+	l.endDial(l.openPatiently(timing.LinkDialLimit))
+}
+
+// openPatiently gives a peer's machine the limit to answer at all. One that has answered is there,
+// so its handshake gets more time the longer that took. A new dial would only join the same queue.
+func (l *link) openPatiently(limit time.Duration) (*tls.Conn, error) {
+	ctx, cancel := context.WithCancelCause(l.peers.ctx)
+	defer cancel(nil)
+	began, giveUp := time.Now(), time.AfterFunc(limit, func() { cancel(errSilent) })
+	defer giveUp.Stop()
+	conn, err := l.open(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := l.peers.dial.DialContext(ctx, network, address)
+		giveUp.Reset(limit + (timing.LinkTrips-1)*time.Since(began))
+		return conn, err
+	})
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return conn, err
 }
 
 // endDial serves the connection that a dial has made, or reports its failure.
@@ -126,11 +145,9 @@ func (l *link) endDial(conn *tls.Conn, err error) {
 	}
 }
 
-func (l *link) open(ctx context.Context, limit time.Duration) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+func (l *link) open(ctx context.Context, dial DialFunc) (*tls.Conn, error) {
 	id := l.peers.identity
-	return l.peers.dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer, l.bulk))
+	return dial.open(ctx, id.manifest.Replica(l.peer).Address, id.peerTLS(l.peer, l.bulk))
 }
 
 // serve makes c the link's newest connection and reads it to the end.

@@ -27,9 +27,12 @@ var errJammed = errors.New("the path seems to lose long packets, so this link no
 
 // A pathState is what the kernel knows of a connection's way out.
 type pathState struct {
-	inUse     bool // some bytes have not been acknowledged
-	jammed    bool // it has sent them again and again, in packets that could be shorter
-	roundTrip time.Duration
+	inUse      bool // some bytes have not been acknowledged
+	jammed     bool // it has sent them again and again, in packets that could be shorter
+	sentLately bool // so roundTrip is not out of date
+
+	roundTrip, shortestTrip time.Duration
+	written, acknowledged   uint64 // bytes
 }
 
 // checkPath tries a narrow connection in place of a jammed one. It does so only once, and briefly,
@@ -52,7 +55,9 @@ func (l *link) checkPath(c *peerConn) {
 	}
 	c.doubted, l.dialling = true, true
 	l.peers.spawn(func() {
-		conn, err := l.open(context.WithValue(l.peers.ctx, narrowly{}, true), timing.NarrowDialLimit+3*path.roundTrip)
+		ctx, cancel := context.WithTimeout(context.WithValue(l.peers.ctx, narrowly{}, true), timing.NarrowDialLimit+3*path.roundTrip)
+		conn, err := l.open(ctx, l.peers.dial)
+		cancel()
 		if err == nil {
 			c.fail(errJammed)
 			<-c.ended

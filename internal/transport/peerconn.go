@@ -26,7 +26,8 @@ const (
 	// longestAnswer fits in a packet, so nobody follows it on its way.
 	longestAnswer = 1024
 
-	maxTogether = 256 // messages handed over in one call
+	mostUnsent  = 4 << 10 // bytes that the kernel takes, beyond those that it can send at once
+	maxTogether = 256     // messages handed over in one call
 )
 
 var errSilent = errors.New("the peer does not answer")
@@ -57,6 +58,9 @@ func (l *link) newConn(conn *tls.Conn) *peerConn {
 	}
 	c.key, _ = keyOf(conn.ConnectionState()) // the handshake has checked it
 	c.start = l.peers.writers.Go
+	if c.timed {
+		keepLittleUnsent(conn.NetConn())
+	}
 	if l.peer.Office != l.peers.identity.self.Office {
 		// The kernel takes more only once a third of its buffer has left. A dead peer is found by its silence.
 		c.stall = timing.SlowMixLimit
@@ -107,11 +111,16 @@ func (c *peerConn) pulse() {
 	if c.long != nil && c.link.peers.slowFor.Load() > 0 {
 		patience = timing.SlowLinkPatience
 	}
-	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience {
+	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience && c.isOverdue(n-patience) {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Load() {
 		c.sign()
 	}
+}
+
+// isOverdue reports whether the connection's round trip is too short to explain some pulses of silence beyond the usual patience.
+func (c *peerConn) isOverdue(beyond int32) bool {
+	return beyond >= min(int32(timing.LinkTrips*pathOf(c.tls.NetConn()).roundTrip/timing.LinkPulse), timing.SlowLinkPatience)
 }
 
 // sign sends a message of kind zero, which asks for no answer.

@@ -30,6 +30,8 @@ type Receiver interface {
 	// Slow says that a long message to or from another office is on its way, and is taking its
 	// time. It is called about every timing.SlowMessage while the other end shows that it is there.
 	Slow(peer federation.ReplicaID)
+	// Queued says how long packets wait on this machine's own link, whenever that has changed. It is usually zero.
+	Queued(queue time.Duration)
 }
 
 // A Flusher sends what was queued on it, without waiting for the other end.
@@ -54,6 +56,9 @@ type Peers struct {
 	running sync.WaitGroup
 	writers crew.Crew
 	slowFor atomic.Int32 // pulses, for which the line counts as slow
+
+	sounding atomic.Bool
+	queue    atomic.Int64 // as last told to the receiver
 
 	mu    sync.Mutex
 	links map[route]*link
@@ -157,6 +162,7 @@ func (p *Peers) watch(pulse time.Duration, amended <-chan struct{}) {
 				c.pulse()
 				c.link.checkPath(c)
 			}
+			p.watchQueue()
 		}
 	}
 }

@@ -40,6 +40,8 @@ func (p *testPeer) LinkDown(_ federation.ReplicaID, cause error) { p.downs <- ca
 
 func (p *testPeer) Slow(federation.ReplicaID) { p.slow.Add(1) }
 
+func (p *testPeer) Queued(time.Duration) {}
+
 func (p *testPeer) send(to federation.ReplicaID, body []byte) {
 	_ = p.Queue(to, Message{host.KindReplica, body}).Flush()
 }

@@ -12,6 +12,7 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/shuffle"
 	"referendum/voter"
@@ -165,4 +166,27 @@ func TestOneDeadFollowerInEachOfficeLeavesAVillageARelay(t *testing.T) {
 		}
 	}
 	expectSaved(t, s, voters)
+}
+
+func TestASlowRelayIsPassedOverUntilItIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	mixing := townMixing
+	mixing.Batch = mixing.Floor
+	s := busyTownMixedBy(t, 1, 2000, mixing, hours{0, time.Hour})
+	slow, runs := relaysOf(s)[1], 0
+	slow.Lag = timing.LongQueue
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer == slow.ID && sent(protocol.TopicMix)(e) {
+			runs++
+		}
+	})
+	addHonest(s, 12*mixing.Batch, time.Second, 20*time.Second)
+	if passUntil(s, 20*time.Second); runs > 1 {
+		t.Errorf("it had %d runs", runs)
+	}
+	slow.Lag, runs = 0, 0
+	addHonest(s, 12*mixing.Batch, 0, 20*time.Second)
+	if passUntil(s, 40*time.Second); runs == 0 {
+		t.Error("it never had a run again")
+	}
 }

@@ -55,6 +55,7 @@ type line struct {
 	perByte  time.Duration // how long its last large piece took, or 0
 	timedAt  time.Duration // and when that ended
 	alone    bool          // it has been slow, so it neither passes pieces on nor waits for a peer to
+	queued   bool          // by its last answer; the same then holds
 
 	refusals int           // pieces in a row that its disk did not take
 	retryAt  time.Duration // it then gets a single entry, and ever more seldom
@@ -106,7 +107,7 @@ func (f *Feeder) timeLine(now time.Duration) {
 	const thin, thinFor = 4 * time.Microsecond, 3 * timing.BusyLine
 	pace := time.Duration(math.MaxInt64)
 	for i := range f.lines {
-		if l := &f.lines[i]; l.perByte > 0 && now-l.timedAt < timing.KeeperLag/2 {
+		if l := &f.lines[i]; l.perByte > 0 && !l.queued && now-l.timedAt < timing.KeeperLag/2 {
 			pace = min(pace, l.perByte)
 		}
 	}
@@ -226,7 +227,16 @@ func (f *Feeder) sendToOffice(first int, piece Piece) {
 func (f *Feeder) ask() Ask { return Ask{Incarnation: f.incarnation, SentAt: f.host.Now()} }
 
 func (l *line) canRideWith(carrier *line) bool {
-	return l.id.Office == carrier.id.Office && l.placed && carrier.placed && l.sent == carrier.sent && l.goal == carrier.goal && !l.alone && !carrier.alone
+	return l.id.Office == carrier.id.Office && l.placed && carrier.placed && l.sent == carrier.sent && l.goal == carrier.goal &&
+		!l.alone && !carrier.alone && !l.queued && !carrier.queued
+}
+
+// Queued returns the keepers whose machines' links have a queue.
+func (f *Feeder) Queued() (keepers smallset.Set) {
+	for i := range f.lines {
+		keepers = keepers.With(i, f.lines[i].queued)
+	}
+	return keepers
 }
 
 func (l *line) hasBulkInFlight() bool {
@@ -249,7 +259,7 @@ func (f *Feeder) depart(keeper int, piece Piece, how flight) {
 // Heard takes a keeper's answer, and sends what that has made room for.
 func (f *Feeder) Heard(keeper int, a Answer) error {
 	l := &f.lines[keeper]
-	switch {
+	switch l.queued = a.Queued; {
 	case a.SentAt < l.resetAt:
 		return nil
 	case a.Missed:
@@ -267,7 +277,7 @@ func (f *Feeder) Heard(keeper int, a Answer) error {
 	case !l.placed || len(l.flights) == 0:
 		l.placed, l.sent = true, a.Has
 	default:
-		if now := f.host.Now(); l.acknowledge(a.Has, now) {
+		if now := f.host.Now(); l.acknowledge(a.Has, now) && !l.queued {
 			f.timeLine(now)
 		}
 	}

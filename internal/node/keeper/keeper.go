@@ -54,6 +54,7 @@ type Keeper struct {
 	manifest *federation.Manifest
 	id       federation.ReplicaID
 	copies   []*officeCopy // in the order of [federation.Manifest.Kept]
+	queued   bool
 
 	mu     sync.Mutex // a copy that has failed is opened again outside the turns
 	files  map[int]*disklog.RecordFile
@@ -338,6 +339,9 @@ func (k *Keeper) begin(c *officeCopy) {
 	})
 }
 
+// SetQueued says whether packets wait on this machine's link. Every answer passes that on.
+func (k *Keeper) SetQueued(queued bool) { k.queued = queued }
+
 func (k *Keeper) answer(c *officeCopy, b *batch) {
 	if !c.durable {
 		return
@@ -345,7 +349,7 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 	for _, asked := range b.askers {
 		a := Answer{
 			Ask: asked.Ask, Memory: c.memory, Kept: c.kept, Has: cmp.Or(asked.outcome.end, c.has),
-			Stuck: c.trouble != nil, Led: k.host.Now() < c.ledUntil, Missed: asked.missed, Wall: k.host.Wall(),
+			Stuck: c.trouble != nil, Queued: k.queued, Led: k.host.Now() < c.ledUntil, Missed: asked.missed, Wall: k.host.Wall(),
 		}
 		if !c.assured {
 			a.Doubt = c.doubt

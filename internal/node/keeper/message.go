@@ -105,6 +105,8 @@ type Answer struct {
 	Has chain.Head
 	// Stuck says that the copy takes no entries, because it is full or cannot be written.
 	Stuck bool
+	// Queued says that packets wait on the link of the keeper's machine.
+	Queued bool
 	// Led says that the keeper has just heard from a leader of the office that has its majority.
 	Led bool
 	// Doubt is 0 once the keeper has been sent an [Assure]. Until then its disk may be old, and this is the number to name.
@@ -134,7 +136,7 @@ func (a Answer) Encode() []byte {
 	if b = wire.AppendBool(b, a.Has != a.Kept); a.Has != a.Kept {
 		b = a.Has.Append(b)
 	}
-	b = a.Landmarks.append(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.Stuck), a.Led), a.Missed))
+	b = a.Landmarks.append(wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.Stuck), a.Queued), a.Led), a.Missed))
 	if b = wire.AppendBool(b, a.Report != nil); a.Report != nil {
 		b = a.Report.Append(b)
 	}
@@ -235,7 +237,7 @@ func readAnswer(in *wire.Reader) (a Answer) {
 	if a.Has = a.Kept; in.Bool() {
 		a.Has = chain.ReadHead(in)
 	}
-	a.Stuck, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
+	a.Stuck, a.Queued, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
 	if in.Bool() {
 		a.Report = new(keeping.ReadReport(in))
 	}

@@ -31,6 +31,7 @@ const (
 	needRelays
 	needDepth // as many keepers as an office needs that lacks a replica
 	needLinks // for its entries, which only a successor can try
+	needRoom  // on its machine's link
 )
 
 // A handover is what a replica last found out about its way to other offices.
@@ -44,10 +45,32 @@ type handover struct {
 	agreed   disklog.Position // the last note, as of the last heartbeat
 	agreedAt time.Duration    // when that last moved, or no entry was waiting
 	broken   smallset.Set     // the followers whose links have broken since
+
+	queue       time.Duration // on its machine's link
+	queuedSince time.Duration // when that became long
+	staysUntil  time.Duration // it was handed the lead, so a queue may be of the lead's own making
 }
 
 // LineIsBusy says that a long message to or from another office is slowly getting through.
 func (r *Replica) LineIsBusy() { r.handover.busyUntil = r.host.Now() + timing.BusyLine }
+
+// Queued says how long packets now wait on this machine's link.
+func (r *Replica) Queued(queue time.Duration) {
+	h := &r.handover
+	if h.queue < timing.LongQueue {
+		h.queuedSince = r.host.Now()
+	}
+	h.queue = queue
+	r.keeper.SetQueued(queue > 0)
+}
+
+// lacksRoom reports whether a leader's link has long been full. Every voter's frames cross that
+// link, and a follower needs far less of it. So a handover also helps the others who share it.
+func (r *Replica) lacksRoom() bool {
+	h, now := &r.handover, r.host.Now()
+	return r.role().state == raft.StateLeader && now >= h.staysUntil &&
+		h.queue >= timing.LongQueue && now-h.queuedSince >= timing.QueuedFor
+}
 
 // considerHandover is called at each of a leader's or a waiting candidate's heartbeats.
 // It reports whether the replica has handed over.
@@ -61,11 +84,15 @@ func (r *Replica) considerHandover() bool {
 	}
 	h.lacks = h.lacks.With(needLinks, r.entriesCannotLeave())
 	needs, successor := h.lacks.With(needLinks, false).With(needKeepers, true).With(needDepth, d == keeping.Deep), NoLeader
+	lacksRoom := r.lacksRoom()
+	if lacksRoom { // peers say unasked whether they have room, since a question would wait in the queue too
+		needs = smallset.Set(0).With(needRoom, true)
+	}
 	for i := range r.peers {
 		p := &r.peers[i]
 		// One that lacks entries would not get this replica's vote.
 		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.Index
-		if h.lacks == 0 || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
+		if h.lacks == 0 && !lacksRoom || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
 			p.betterFor = 0
 		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
 			successor = i
@@ -74,11 +101,18 @@ func (r *Replica) considerHandover() bool {
 	if successor == NoLeader {
 		return false
 	}
-	r.host.Log().Warn("this replica does not reach the other offices or its followers' logs, and hands over", "successor", successor)
-	h.lacks, h.holdUntil = 0, now+timing.HandoverHold
+	if lacksRoom {
+		r.host.Log().Warn("this machine's link is full, so the replica hands over", "successor", successor, "queue", h.queue)
+	} else {
+		r.host.Log().Warn("this replica does not reach the other offices or its followers' logs, and hands over", "successor", successor)
+	}
+	h.queuedSince, h.lacks, h.holdUntil = now, 0, now+timing.HandoverHold+timing.LinkTrips*h.queue
 	for to := range r.peers {
 		if r.peers[to].betterFor = 0; r.isPeer(to) {
-			r.send(to, wire.AppendU8(r.header(to, kindHandover), successor))
+			word := wire.AppendU8(r.header(to, kindHandover), successor)
+			if r.send(to, word); lacksRoom { // entries that are still on their way would pass for a sign of life
+				r.sendBulk(to, word)
+			}
 		}
 	}
 	r.moveToTerm(r.role().term + 1)
@@ -102,6 +136,7 @@ func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
 	}
 	r.giveUpLeader(from)
 	if successor == r.id.Replica {
+		r.handover.staysUntil = r.host.Now() + timing.LeastLead
 		r.setAlarm(timing.FirstCampaign, r.wake)
 	} else {
 		r.setAlarm(timing.LeaderSilence, r.wake)
@@ -137,5 +172,5 @@ func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
 		reaches = r.handover.reaches
 	}
-	return lacks, reaches
+	return lacks, reaches.With(needRoom, r.handover.queue == 0)
 }

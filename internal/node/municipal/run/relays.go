@@ -42,10 +42,23 @@ func (n *Runner) stocked(i int) bool {
 	return n.relays[i].key != nil && n.Host.Now()-n.relays[i].heard < timing.KeyUse && !n.relays[i].lied
 }
 
-// stockedRelay returns the next relay in turn whose key is at hand, or -1.
+// slowRelay returns the round trip beyond which a relay is passed over, since one that is far quicker
+// has a key at hand. A run there would keep its voters waiting, and add to what holds that relay up.
+func (n *Runner) slowRelay() time.Duration {
+	quickest := time.Hour
+	for i := range n.relays {
+		if n.stocked(i) {
+			quickest = min(quickest, n.relays[i].roundTrip)
+		}
+	}
+	return 2*quickest + timing.LongQueue
+}
+
+// stockedRelay returns the next relay in turn whose key is at hand, and that is not slow, or -1.
 func (n *Runner) stockedRelay() int {
+	slow := n.slowRelay()
 	for step := range n.relays {
-		if i := (n.nextRelay + step) % len(n.relays); n.stocked(i) {
+		if i := (n.nextRelay + step) % len(n.relays); n.stocked(i) && n.relays[i].roundTrip <= slow {
 			return i
 		}
 	}
@@ -54,7 +67,13 @@ func (n *Runner) stockedRelay() int {
 
 // takeKey uses up the key of the stocked relay.
 func (n *Runner) takeKey() shuffle.RunKey {
-	i := n.stockedRelay()
+	i, slow := n.stockedRelay(), n.slowRelay()
+	for other := range n.relays {
+		if c := &n.relays[other]; n.stocked(other) && c.roundTrip > slow && n.Host.Now()-c.heard >= timing.RetimeQueue {
+			c.key = nil
+			n.askKey(other)
+		}
+	}
 	key := *n.relays[i].key
 	n.relays[i].key, n.nextRelay = nil, i+1
 	n.askKey(i)

@@ -44,6 +44,8 @@ type Config struct {
 	State func() State
 	// Links lists the connections within the office.
 	Links func() []net.Conn
+	// Leads reports whether the server leads its office, of whatever size. It may be nil.
+	Leads func() bool
 	// Dropping is called again and again while dials are being dropped.
 	Dropping func()
 	Log      *slog.Logger
@@ -65,6 +67,7 @@ type Gate struct {
 	unable   bool    // the kernel has refused the filter, or a proxy in front rules it out
 	dropped  Drops
 	shutter  shutter
+	queue    time.Duration // on the machine's link
 
 	ticker *time.Timer // nil while it sleeps
 	second time.Time   // the start of the one in which voters are being counted
@@ -142,14 +145,18 @@ func (g *Gate) stir(now time.Time) {
 	if now.Sub(g.second) > time.Second {
 		g.second, g.voters = now, 0
 	}
-	if g.voters++; g.voters >= wakeAfter && g.ticker == nil {
+	if g.voters++; g.voters >= wakeAfter {
+		g.wake(now)
+	}
+}
+
+func (g *Gate) wake(now time.Time) {
+	if g.ticker == nil {
 		g.watch, g.pace = watch{}, pace{}
 		g.observe(g.port, g.config, now, g.share) // for the counts from which to start
 		g.ticker = time.AfterFunc(tick, g.review)
 	}
-	if g.voters >= wakeAfter {
-		g.busy = now
-	}
+	g.busy = now
 }
 
 // review sets the gate by what a tick has shown.
@@ -161,7 +168,10 @@ func (g *Gate) review() {
 	}
 	now := time.Now()
 	seen := g.observe(g.port, g.config, now, g.share)
-	share := g.take(seen)
+	if g.isAFollowers(seen.queue) {
+		seen.symptoms = symptoms{dials: seen.dials}
+	}
+	share := min(g.take(seen), shareBehind(g.queue))
 	g.most.Store(int64(min(g.limit(), math.MaxInt32)))
 	g.called.review(seen, g.limit(), now)
 	if seen.dropped > 0 {
@@ -169,7 +179,7 @@ func (g *Gate) review() {
 		g.config.Dropping()
 	}
 	g.set(share)
-	if g.pace.limiting || g.limit() < unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
+	if share < 1 || g.pace.limiting || g.limit() < unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
 		g.ticker.Reset(tick)
 	} else {
 		g.ticker, g.watch = nil, watch{}

@@ -2,7 +2,7 @@ package gate
 
 // Drops counts dropped dials by what held up the lobby.
 type Drops struct {
-	Network    int64 // the window or the brake
+	Network    int64 // the window, the brake or a queue on the link
 	Line       int64 // the server's part of the leader's line
 	Processors int64
 }
@@ -24,7 +24,7 @@ func (g *Gate) Report() Report {
 
 func (g *Gate) countDrops(seen observation) {
 	switch dials := int64(seen.dropped); {
-	case g.holds():
+	case g.holds(), shareBehind(g.queue) < 1:
 		g.dropped.Network += dials
 	case seen.HasPart:
 		g.dropped.Line += dials

@@ -1,0 +1,139 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/host"
+	"referendum/internal/timing"
+)
+
+func (g *group) setQueues(queues ...time.Duration) {
+	for i, queue := range queues {
+		g.machines[i].Turn(func() { g.node(i).Queued(queue) })
+	}
+}
+
+func TestLeaderBehindAQueueHandsOverToAPeerWithoutOne(t *testing.T) {
+	const long, short = time.Second, timing.ShortQueue
+	for _, c := range []struct {
+		queues []time.Duration
+		leader int
+	}{
+		{[]time.Duration{long, 0, 0}, 1},
+		{[]time.Duration{long, long, 0}, 2},
+		{[]time.Duration{long, short, long}, 0},
+		{[]time.Duration{short, 0, 0}, 0},
+		{[]time.Duration{0, long, long}, 0},
+	} {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		g.setQueues(c.queues...)
+		if g.keepBusy(30 * time.Second); g.leader() != c.leader || len(g.leaders) != 1+min(c.leader, 1) {
+			t.Errorf("with the queues %v, the leaders by term were %v", c.queues, g.leaders)
+		}
+	}
+}
+
+func TestBurstsUnseatNoLeader(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for range 20 {
+		g.setQueues(time.Second)
+		g.keepBusy(timing.QueuedFor / 2)
+		g.setQueues(0)
+		g.keepBusy(timing.QueuedFor / 2)
+	}
+	if len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+func TestAQueueThatFollowsTheLeadMovesItOnlyNowAndThen(t *testing.T) {
+	const terms = 4
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for range terms * timing.LeastLead / time.Second {
+		queues := make([]time.Duration, 3)
+		if leader := g.leader(); leader >= 0 {
+			queues[leader] = time.Second
+		}
+		g.setQueues(queues...)
+		g.keepBusy(time.Second)
+	}
+	if len(g.leaders) > terms+1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+// putBehindAQueue delays all that a keeper sends or is sent, and lets it know.
+func putBehindAQueue(m *world.Machine, queue time.Duration) {
+	m.Lag = queue / 2
+	m.Turn(func() { m.Program().(*notebook).Queued(queue) })
+}
+
+// The leader takes the slow keeper's long messages for a sign that its own line is busy.
+func TestKeeperBehindAQueuePassesNothingOnToItsPeers(t *testing.T) {
+	g := newGroupIn(t, 1, newFederation(1, 3))
+	g.settle()
+	slow := g.keepers[2]
+	putBehindAQueue(slow, 4*time.Second)
+	g.commit("a")
+	g.Run(timing.KeeperLag + 5*time.Second)
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindCopy && e.Machine == slow.ID && e.Peer.Office == slow.ID.Office {
+			t.Fatal("it was to pass a piece on")
+		}
+	})
+	for n := range 5 {
+		g.machines[0].Turn(g.node(0).LineIsBusy)
+		g.commit(fmt.Sprint(n, strings.Repeat(".", 100<<10)))
+	}
+	g.Run(timing.KeeperLag)
+}
+
+func TestKeeperBehindAQueueGetsCopiesOnlyWhenItIsNeededOrHasRoom(t *testing.T) {
+	const size, entries = 10 << 10, 100
+	for name, end := range map[string]func(g *group, slow *world.Machine){
+		"the queue ends": func(g *group, slow *world.Machine) {
+			putBehindAQueue(slow, 0)
+			g.Run(2 * timing.RetimeQueue)
+		},
+		"it lasts": func(g *group, _ *world.Machine) { g.Run(timing.ThinLineKeeperLag) },
+		"the others die": func(g *group, _ *world.Machine) {
+			for _, m := range g.keepers[:len(g.keepers)-6] {
+				m.Kill()
+			}
+			g.Run(2 * timing.RetimeQueue)
+			g.propose(0, "b")
+			g.Run(2 * timing.RetimeQueue)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroupIn(t, 1, sixKeepers)
+			g.settle()
+			slow, sent := g.keepers[len(g.keepers)-1], 0
+			putBehindAQueue(slow, time.Second)
+			g.commit("a")
+			g.Run(timing.KeeperLag + 2*time.Second)
+			g.Tap(func(e world.Event) {
+				if e.Kind == world.Sent && e.Peer == slow.ID {
+					sent += len(e.Body)
+				}
+			})
+			for n := range entries {
+				g.commit(fmt.Sprint(n, strings.Repeat(".", size)))
+				g.Run(200 * time.Millisecond)
+			}
+			if sent > size {
+				t.Errorf("it was sent %d bytes that the office did not need it to have", sent)
+			}
+			if end(g, slow); !g.hasEverything(slow) {
+				t.Error("it still lacks entries")
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/timing"
+)
+
+// holdUp has a peer's machine take no packet until the result is called.
+func holdUp(p *testPeer) (release func()) {
+	socket := p.conns()[0].tls.NetConn()
+	WithSocket(socket, func(fd int) {
+		must.Do(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}))
+	})
+	return func() {
+		WithSocket(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+	}
+}
+
+// linkedPeers returns a replica that has a link to each of five others.
+func linkedPeers(t *testing.T) (a *testPeer, others []*testPeer) {
+	n := newNetwork(t, federationtest.Flat(40))
+	a = n.peer(first)
+	top := n.Manifest.Top
+	for _, id := range []federation.ReplicaID{second, {Office: first.Office, Replica: 2}, {Office: top}, {Office: top, Replica: 1}, {Office: top, Replica: 2}} {
+		other := n.peer(id)
+		a.send(id, nil)
+		await(t, other.arrivals)
+		others = append(others, other)
+	}
+	return a, others
+}
+
+func TestASoundingFindsAWaitThatAllButOnePeerShare(t *testing.T) {
+	const wait = time.Second
+	a, others := linkedPeers(t)
+	for _, other := range others[1:] {
+		time.AfterFunc(2*wait, holdUp(other))
+	}
+	if found := a.sound(); found < wait {
+		t.Errorf("it found %v", found)
+	}
+}
+
+func TestASoundingDoesNotWaitForSlowPeers(t *testing.T) {
+	a, others := linkedPeers(t)
+	for _, other := range others[2:] {
+		defer holdUp(other)()
+	}
+	began := time.Now()
+	if a.sound(); time.Since(began) >= timing.SlowLinkPatience*timing.LinkPulse {
+		t.Error("it waited to the end")
+	}
+}
+
+func TestOnlyAQueueThatStandsIsReportedAndSoIsItsEnd(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ found, want []time.Duration }{
+		{[]time.Duration{3 * s, timing.ShortQueue / 2}, []time.Duration{timing.ShortQueue, 0}},
+		{[]time.Duration{s, 3 * s, 2 * s, 0}, []time.Duration{timing.ShortQueue, s, 2 * s, 0}},
+	} {
+		var reported []time.Duration
+		followQueue(t.Context(), func() (next time.Duration) {
+			next, c.found = c.found[0], c.found[1:]
+			return next
+		}, func(queue time.Duration) { reported = append(reported, queue) })
+		if !slices.Equal(reported, c.want) {
+			t.Errorf("it reported %v, want %v", reported, c.want)
+		}
+	}
+}
+
+func TestAHandshakeHasLongerIfItsDialWasSlow(t *testing.T) {
+	const limit = time.Second
+	n := newNetwork(t, federationtest.Flat(40))
+	a := n.peer(first)
+	n.peer(second)
+	a.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(limit / 2)
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		allowed := new(atomic.Int64)
+		time.AfterFunc(limit, func() { allowed.Store(1 << 30) })
+		return trickle{conn, allowed}, err
+	}
+	conn, err := a.link(route{peer: second}).openPatiently(limit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = conn.Close()
+}
+
+func TestTheKernelTakesLittleMoreThanItCanSendWithinAnOffice(t *testing.T) {
+	a, others := linkedPeers(t)
+	defer holdUp(others[0])()
+	c := a.link(route{peer: second}).dialled.Load()
+	a.send(second, make([]byte, 8<<20))
+	time.Sleep(timing.SoundingGap)
+	WithSocket(c.tls.NetConn(), func(fd int) {
+		if unsent := must.Get(tcpInfo(fd)).Notsent_bytes; unsent > 128<<10 {
+			t.Errorf("a heartbeat would wait behind %d bytes", unsent)
+		}
+	})
+}
