@@ -63,6 +63,8 @@ var changedSinceTheLastRelease = []string{
 	"kindPulse = 21\t# ballotbox", "# ballotbox.readPulse",
 	// A door's note of the voters whom it expected passed only between servers. The second is its encoder.
 	"# line.takeExpected", "AppendList AppendU32\t# notices.encode",
+	// The entry of waiters has the same bytes, but one waiter now has functions of its own. The second is the encoder again.
+	"# ballotbox.readWaiters", "AppendList AppendU32\t# lodging.Append",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
