@@ -273,7 +273,7 @@ var plantedBugs = []struct {
 	{"one relay for every run", "TestALyingRelay/it_(cries_jam|bars_one)", lieWorks, []patch{{
 		runDir + "relays.go", "n.nextRelay = nil, i+1", "@; if BUG { n.nextRelay = 0 }",
 	}, {
-		runDir + "relays.go", "n.stocked(i) {\n			return i", "n.stocked(i) && (i == 0 || !BUG) {\n return i",
+		runDir + "relays.go", "n.relays[i].roundTrip <= slow {", "n.relays[i].roundTrip <= slow && (i == 0 || !BUG) {",
 	}, {
 		runDir + "mix.go", "r.n.relays[r.relay].lied = true", "@ && !BUG",
 	}}},
