@@ -49,6 +49,18 @@ In both, the dark keepers are the only machines that know of the order. A start 
 
 So these are limits of an office that goes on by itself, and [the guarantees](../docs/guarantees.md#lost-votes) list them.
 
+## A check by a model that had not written the argument
+
+**It holds.** We looked for anything that differs between the two runs of the start.
+
+| Idea | Why it does not help |
+| --- | --- |
+| The age of the disks shows a restore | A long power cut gives the same age |
+| An office that is down to one keeper leaves a mark, or a copy, at some other office | In a federation of two or three there is no other. In a larger one that office is one more keeper, and the argument applies once it is dark too. It would make the loss rarer, which belongs to *last-keeper-needs-an-order* |
+| The keeper that was cut off remembers the silence | It hears the same silence in the power cut |
+| Voters show their receipts | They have left, so the office cannot wait for them |
+| A counter in hardware, which no restore sets back | That would tell the runs apart, but only on the same machine. The design asks for nothing but ordinary servers |
+
 ## The tests
 
 They are in `internal/node/replica`.

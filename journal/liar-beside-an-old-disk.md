@@ -11,9 +11,9 @@ The cause is the light path. When all replicas have signed an entry, a follower 
 | Keepers | Offices in the federation | A liar beside old disks of its peers |
 | --- | --- | --- |
 | 1 | 2 | Forks nothing |
-| 2 | 3 | [Can fork the log](#two-keepers) |
+| 2 | 3 | [Can fork the log](#two-keepers), which is a limit |
 | 3 | 4 | Forks nothing, except [under an order](#an-order) |
-| 4 | 5 or 6 | [Can fork the log](#four-keepers) |
+| 4 | 5 or 6 | [Can fork the log](#four-keepers), which is [an open bug](#a-check-by-a-model-that-had-not-written-the-change) |
 | 6 | 7 or more | Forks nothing, except under an order |
 
 Where it forks nothing, every certificate and every mandate carries the keepers' signed reports. [The rule's README](../internal/node/keeping/README.md#a-liar-beside-an-old-disk) has the proof. It needs the keepers' disks to be sound.
@@ -63,12 +63,12 @@ An office with the keepers A and B goes on with either, so that one town's failu
 2. Replica 2 had first applied x, which all replicas and A had. It was then restored.
 3. Replica 1 had first applied y, in the same way.
 
-An office that goes on with x forks the log in the third run, and with y in the second. `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers` plays the first, and `TestLiarForksNothingBetweenTwoKeepers` the others.
+An office that goes on with x forks the log in the third run, and with y in the second. `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers` plays the first.
 The other choice was built: an election by a mere majority had to cover both keepers. It failed no test that existed then, but in the first run the office had no leader after a minute. Nothing that the honest machines could learn would end that. So one liar alone could stop an office for good, which is worse.
 
 ### An order
 
-The liar saves an entry with replica 2 at B and C. Those fail, replica 2 is restored, and the officials order the office to go on with A. No honest machine that answers has the entry, so this looks like any order for two dead keepers. `TestLiarForksNothingUnderAnOrder` plays it.
+The liar saves an entry with replica 2 at B and C. Those fail, replica 2 is restored, and the officials order the office to go on with A. No honest machine that answers has the entry, so this looks like any order for two dead keepers.
 Giving up those copies is what the order is for. A waiver is good for its whole term, though, and a liar can stay in that term after the keepers are back.
 
 ## What else was tried
@@ -81,3 +81,18 @@ Giving up those copies is what the order is for. A waiver is good for its whole 
 | Having only the restarted replica distrust its leader, so that entries cost nothing more | Only thought through. It cannot help in the runs above, where that replica hears all that an honest run would show it |
 
 The first two storms that were written for this found 0 and 1 forks in 600 seeds or fewer without the change. A restored follower that reaches the keepers soon hears of what it has lost. The storm now cuts the followers off from them.
+
+## A check by a model that had not written the change
+
+Each pair of runs above does look alike. That shows a limit only if the honest run must go on, and only for the forks that the pair covers.
+
+| Case | Verdict |
+| --- | --- |
+| Two keepers | **A limit.** One more rule was considered, in which an entry counts only with the parent's report. The split of the first run would then be settled, since only the parent's entry can have counted. But the parent's failure would stop both towns until an order, and an office must go on when one other fails |
+| An entry that only the keepers whom an order gives up have | **A limit.** No honest machine that answers has it |
+| Any other fork under an order | **Open.** With a waiver, a certificate needs no report at all. So an order for one dead keeper lets the liar replace an entry that the two sound ones hold, which `TestLiarForksNothingUnderAnOrderForAnotherKeeper` plays. A waiver should name the keepers that are given up, and a proof should need the reports of the others |
+| Four keepers, in a federation of six | **Open.** There is a fifth office to choose. Five keepers check reports, and go on without any two. They were [left out for other reasons](spare-keepers.md#what-failed-and-wrong-guesses) |
+| Four keepers, in a federation of five | **Open.** The fix has a price, but a smaller one than is said above. The honest run has a follower that restarts while two keepers have failed and are not yet left out. Only such a follower would have to wait for weighty reports or an order. A start of most replicas waits in that way already |
+| Manifest 5 | **Open.** With one or three keepers, followers could demand reports from some entry on. Nobody has tried that |
+
+None of these fixes was built, and the two for four keepers were only thought through. The marked tests of the two limits are gone, since they could never pass.

@@ -39,3 +39,12 @@ A leader that has had no answer for a second now proposes an entry without effec
 **What is left is a limit, but not for the reason given above.** The liar's case is wider than the honest town's. An honest town takes a late signature only if none of its keepers that answer has heard. A liar needs just one that has not, and may choose among six. We considered demanding the stamps of as many keepers as an entry needs. But an honest office can be down to any one keeper, by silence or by order, and no archive shows which keepers it had. If that one has not heard, the honest office publishes the same bytes as the liar. So a recount that fails the liar fails that office too. It can only list the document, which it now does.
 
 **Read and found sound.** An order to leave out a keeper is not logged and needs no stamp. `recover` logs no document. Every entry needs the majority of some keeper office, and keepers stamp in any state, so a stamp needs nobody else. Stamps are judged by the amendments in the log, so replicas agree on them. Nothing compares two offices' copies of one order byte for byte.
+
+### A second check, of that limit
+
+A model that had written neither the change nor that argument found that **the limit holds**, with one correction. Silence alone leaves an office one keeper only if it has just two. With more, silence leaves two, and the step to one takes an order.
+
+So we looked at a rule that demands two stamps, or one stamp and that order. It ends nothing. The two keys that sign a late document can sign the order too, and no keeper is there to date it. Only for a return that is handed to an office with other officials would it raise the bar, from one keeper that has not heard to two.
+And a keeper that has not heard signs the same bytes before the replacement and after it. So a recount that fails the late document also fails one that was signed in time.
+
+The audit's test has what holds: a stamp from after the replacement is a finding, and every document with an earlier stamp is listed.

@@ -4,11 +4,13 @@ package simulation_test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/long"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/shutting"
 	"referendum/internal/timing"
@@ -177,6 +179,35 @@ func TestLiarsHoldUpACloseForOneWayBackAfterTheLast(t *testing.T) {
 		closeBothWays(t, seed, drawVillage(seed))
 	}
 	closeBothWays(t, 36, drawSetting(36, true))
+}
+
+// The excuses would let those closes grow later by many seconds. Without them, each has only so much wrong with it.
+func TestLiarsHoldUpThoseClosesNoLongerThanTheyDid(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	const under40s = `closed-late=([\d.]+m|[1-3]?\d(\.\d+)?)s$`
+	for _, c := range []struct {
+		draw    func(seed uint64) setting
+		seeds   []uint64
+		allowed string
+	}{
+		{func(seed uint64) setting { return drawSetting(seed, false) }, []uint64{142}, `q1:latecomer-served=([12]?\d|30)\(|closed-late=1?\d\.\d+s$`},
+		{func(seed uint64) setting { return drawSetting(seed, false) }, []uint64{159, 283, 347, 350, 387}, under40s},
+		{drawVillage, []uint64{892, 1262, 1845}, under40s},
+		{drawVillage, []uint64{159}, under40s + "|falsely-cut-short"},
+		{drawVillage, []uint64{2006641}, `closed-late=[0-4]\.\d+s$`},
+	} {
+		allowed := regexp.MustCompile(c.allowed)
+		for _, seed := range c.seeds {
+			x := c.draw(seed)
+			x.Unexcused = true
+			for _, x.Stay = range []bool{false, true} {
+				if breaches := slices.DeleteFunc(newEvening(t, seed, x).play(), allowed.MatchString); len(breaches) > 0 {
+					t.Errorf("seed %d, with the faults %v: %s", seed, x.Faults, breaches)
+				}
+			}
+		}
+	}
 }
 
 // The leader fails before it has noticed that, or after.

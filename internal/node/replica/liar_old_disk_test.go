@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,7 +15,7 @@ import (
 	"referendum/internal/node/keeping"
 )
 
-// Replica 0 lies, and one of its peers is restored. journal/liar-beside-an-old-disk.md says why the marked tests cannot pass.
+// Replica 0 lies, and one of its peers is restored. journal/liar-beside-an-old-disk.md says what would make the marked tests pass.
 
 // hideAnEntry has the liar save an entry with replica 2 and the far keepers. Those keepers then fail, and replica 2 is put back to before
 // the entry. It returns the log's end as both honest replicas now have it.
@@ -127,52 +126,38 @@ func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) 
 	}
 }
 
-// The order is true here, and gives up the only keepers that have the first entry.
-func TestLiarForksNothingUnderAnOrder(t *testing.T) {
+// The order gives up a keeper that never had the first entry. The two that do have it are at work, and nobody asks them.
+func TestLiarForksNothingUnderAnOrderForAnotherKeeper(t *testing.T) {
 	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
 	l := newForger(t, 1, federations[3])
-	end := l.hideAnEntry(l.keepers[3:])
-	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[3].ID.Office, l.node(1).Occasion()) })
+	cutPower(l.keepers[6:]...)
+	l.sever(l.machines[1:], l.keepers)
+	rewind, base := backUp(l.machines[2]), l.turn()
+	if l.press(l.write(base, "hidden"), 2, l.keepers[:6]); !l.isCommitted("hidden") {
+		t.Fatal("the first entry has not counted")
+	}
+	l.liarHidesEntries = true
+	rewind()
+	l.Run(200 * time.Millisecond)
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion()) })
 	l.Run(answerTime)
-	l.saveWithAll(end, l.keepers[:3])
+	l.saveWithAll(base, nil)
 }
 
-// splitTwoKeepers leaves replica 1 and the first keeper with one entry, and replica 2 and the second keeper with another. The liar then
-// fails, and the others restart. Unless restored is 0, that follower has first applied the other one's entry, and been put back to before it.
-func splitTwoKeepers(t *testing.T, restored int) {
+// The liar leaves replica 1 and the first keeper with one entry, and replica 2 and the second keeper with another. It then fails, and
+// the others restart. No disk is old, so the office must go on. It would see the same if either entry had counted before a restore.
+func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) {
 	l := newForger(t, 1, twoKeeperOffices)
-	rewind, base := backUp(l.machines[restored]), l.turn()
-	dataOf := func(follower int) string { return fmt.Sprint("of replica ", follower) }
-	give := func(follower, whose int, more ...string) {
-		l.press(l.write(l.write(base, dataOf(whose)), more...), follower, l.keepers[3*whose-3:3*whose])
+	base := l.turn()
+	give := func(follower int, more ...string) {
+		l.press(l.write(l.write(base, fmt.Sprint("of replica ", follower)), more...), follower, l.keepers[3*follower-3:3*follower])
 	}
-	second := cmp.Or(restored, 1)
-	first := 3 - second
-	give(first, first)
-	if restored != 0 {
-		if give(restored, first); !l.isCommitted(dataOf(first)) {
-			t.Fatal("the first entry has not counted")
-		}
-		l.propose(0, dataOf(second)) // which the restored replica then copies
-		l.liarHidesEntries = true
-		rewind()
-		l.Run(200 * time.Millisecond)
-	}
-	give(second, second, "more")
-	give(first, first, "more")
+	give(2)
+	give(1, "more")
+	give(2, "more")
 	cutPower(l.machines...)
 	start(l.machines[1:]...)
 	l.expectHonestService()
-}
-
-// No disk is old here, so the office must go on with one of the two entries.
-func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) { splitTwoKeepers(t, 0) }
-
-// Both runs end as that one does, and in each another entry has counted.
-func TestLiarForksNothingBetweenTwoKeepers(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"of replica")
-	splitTwoKeepers(t, 1)
-	splitTwoKeepers(t, 2)
 }
 
 // TestStormWithALiarBesideOldDisks puts either follower back at any time. The group checks that no two replicas apply different entries.
