@@ -155,7 +155,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [stalls](stalls.md) | Dating a voter while its device or its door stands still | Current |
 | [liars-check](liars-check.md) | A fresh reading of the cryptography, and votes with lying servers on real processes | Current |
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
-| [old-bugs-again](old-bugs-again.md) | The scripts of earlier releases' bugs, run on 0.10.0 | Current |
+| [old-bugs-again](old-bugs-again.md) | The scripts of earlier releases' bugs, run on 0.11.0 | Current |
 | [release-check](release-check.md) | The recorded votes, scripts and rehearsals on the final code of 0.10.0 | Current |
 | [upkeep-check](upkeep-check.md) | Amendments, replaced officials, restarts and the test under faults on real processes, and how often each promise was checked | Current |
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |

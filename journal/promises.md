@@ -58,7 +58,7 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement | Under manifest 6 such an order needs a stamp, and `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` demands that it fails without one. The check restored the demand, here and in `TestReplaceAnOfficial`, that the audit lists the order | a model that had not written the change |
 | The closings of `verifier/test/closer.js` | They have the records of four recorders where all six keepers record | Two no longer do there, so each forgery would have been refused for that, and not for its own lie | a model that had not written the change |
 | `cmd/referendum`: `TestVoteAndVerify`, `TestLodgeAndVerify` and the second `vote` in `amend_test.go` read the choice from stored receipts, or from a later run | The first two read it with `check-choice`, and the third expects `rail: saved`. The refusal to overwrite a choice with evidence is tried on a file that still has one | Wallets and receipts [forget the choice](check-code.md) | a model that had not written the change |
-| `TestVoteAndVerify`: `verify --code` gave status 0 for an honest locked file | It does so with `--check-code`. Without that it gives 3, as `TestVerifyCallsNoBallotOnesOwnThatIsNot` demands for a stranger's locked evidence | Once the choice is forgotten, only the check code tells the two files apart | not yet |
+| `TestVoteAndVerify`: `verify --code` gave status 0 for an honest locked file | It does so with `--check-code`. Without that it gives 3, as `TestVerifyCallsNoBallotOnesOwnThatIsNot` demands for a stranger's locked evidence | Once the choice is forgotten, only the check code tells the two files apart | a model that had not written the change |
 | `internal/web/page`: `shareBrowser`, `askAfterClose`, `checkFile`, `reachFloor`, `checkCount`, `castTwice`, the full disk in `waiting_test.go`, and `stumble` read the choice on a later visit, or from a downloaded file | Those visits must show no choice. Where the test depends on the choice, it reads it from the screen that first gave the answer. `checkOnASecondDevice` has the demand that "no answer" is recorded apart | The same | a model that had not written the change |
 | `TestAllThatAVoterFetchesBeforeCastIsSmall` counted every script | It leaves out `check.js` and `check.json`, with the same limits. `checkOnASecondDevice` fails if a voter who does not check fetches either | They are loaded on demand | a model that had not written the change |
 | `TestTheReadmeHasOneLineForEachBug` | `TestTheReadmeHasOneLineForEachLossOrWrongAnswer` | The README now lists only the bugs that lose data or answer wrongly, and links to the rest. Every bug must still have its row, its marked test and its place in the guarantees | a model that had not written the change |
@@ -114,17 +114,17 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The close oracle's excuse for a liar's lull, in seeds 142 and 159 only | The same excuse in any run in which a liar ends a lull that the seal lists, and says that he began in it. After a real outage over last call, a liar who ends a listed report earns one way back: alone before the closing time, and after it only as the third at the end of a lull | An honest voter sends the same bytes, and seed 309 demands that those behind her are served. [two-runs.md](two-runs.md#the-two-limits). `TestRandomVillageCloseWithDefaultTimes` now has no excuse but that for a liar's mark | a model that had not written the change |
 | The close oracle's limit on `cut-short` | One liar who is refused before the close may cause the mark | `line/testdata/close.txt` demands just that of the same bytes. An excuse for three who quit together was [undone](two-runs.md#a-check-by-a-model-that-had-not-written-the-change) | a model that had not written the change |
 | The failed proxy of the random closes | A connection whose join the proxy has dropped is dead | The harness made clients fail on the answer to a message that they had not sent. A change to the oracle's witnesses was undone | a model that had not written the change |
-| The six tests that were marked *liars-after-outage-over-last-call* | `TestAnOutageOverLastCallLetsLiarsInForOneWayBack`, `TestALiarAtAnEmptyOfficeEarnsOneWayBack`, `TestALiarAfterAFailoverEarnsOneWayBack`, `TestLiarsHoldUpACloseForOneWayBackAfterTheLast`, and town 142 in `TestClosesThatOnceWentWrong` | They demanded that no liar votes, which is [a limit](two-runs.md#the-two-limits) and could never pass. The same runs now bound the wait. The first three also demand that the seal lists its cause, and that later liars are refused | not yet |
+| The six tests that were marked *liars-after-outage-over-last-call* | `TestAnOutageOverLastCallLetsLiarsInForOneWayBack`, `TestALiarAtAnEmptyOfficeEarnsOneWayBack`, `TestALiarAfterAFailoverEarnsOneWayBack`, `TestLiarsHoldUpACloseForOneWayBackAfterTheLast`, and town 142 in `TestClosesThatOnceWentWrong` | They demanded that no liar votes, which is [a limit](two-runs.md#the-two-limits) and could never pass. The same runs now bound the wait. The first three also demand that the seal lists its cause, and that later liars are refused | a model that had not written the change. It found that the marks had also bounded how late each random close was, and put that back as `TestLiarsHoldUpThoseClosesNoLongerThanTheyDid` |
 | `faults/all-relays-dead` | The same, without the order to leave out a keeper | With six keepers no town needs it. Its `recover` finds a town that counts by itself, so only `long-line-failover` still rehearses that. `TestRecovery` follows its guide on real processes | a model that had not written the change |
 | The simulation's `tellWitnesses` | The same notes, in the keepers' present version | Keepers refused the old version, so two cases tested nothing | a model that had not written the change |
 | `TestAnyTwoMajoritiesOfHoldersShareOne`, the clerk's two tests of extensions, and the related links of `transport` | The same, of recorders | Their federations now have six keepers, and four of those must record. The clerk's two had become weaker, and are replaced again below. So had the manifest's case "3 of its keepers", which is back as it was | a model that had not written the change |
 | The `replica` model, and five of its planted bugs: "a reading needs no office in full", "a reading leaves an office out", "a start skips a dark keeper", "a list excuses a keeper that may be back" and "an order excuses a missing replica too" | The model also plays six keepers, and a start reads by the rule. The rows quote the new lines, and take out the same defences | The formulas count the offices that are spare | a model that had not written the change |
-| The clerk's `TestAnExtensionThatHoldersRefuseIsReported` and `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension` | `TestAnExtensionThatThreeOfSixRecordersRefuseIsReported`, and the second with a majority told | Three who refuse must be reported, where it took four. None of them may be above the town, whose refusal is reported anyway | not yet |
-| `TestTownsOwnOperatorNeverRunsTwoOfItsRecorders`, which no release had | The same test, which gives a town of two operators its further keepers by hand | `freeze` no longer gives them | not yet |
-| The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | not yet |
-| The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | not yet |
-| The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | not yet |
-| `simulation.TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, which was marked | `TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`, and the marked `TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose` | No honest server gets a byte from those voters, so [no rule can list them](guestbook.md#what-no-rule-can-mend). The first tests what does hold, and the second is the part of the bug that could be mended | not yet |
+| The clerk's `TestAnExtensionThatHoldersRefuseIsReported` and `TestHoldersAndThoseAboveAreToldOfTheOfficesThatTookAnExtension` | `TestAnExtensionThatThreeOfSixRecordersRefuseIsReported`, and the second with a majority told | Three who refuse must be reported, where it took four. None of them may be above the town, whose refusal is reported anyway | a model that had not written the change |
+| `TestTownsOwnOperatorNeverRunsTwoOfItsRecorders`, which no release had | The same test, which gives a town of two operators its further keepers by hand | `freeze` no longer gives them | a model that had not written the change |
+| The four tests marked *returned-witness-is-not-counted* and *returned-witness-office-is-not-counted* | The three tests of `replica/in_turn_test.go`. After the same faults the office must stall, say why, and go on once the failed keeper is rebuilt | Both are [limits](spare-keepers.md#the-arguments-for-limits) | a model that had not written the change |
+| The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | a model that had not written the change |
+| The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | a model that had not written the change |
+| `simulation.TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, which was marked | `TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`, and the marked `TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose` | No honest server gets a byte from those voters, so [no rule can list them](guestbook.md#what-no-rule-can-mend). The first tests what does hold, and the second is the part of the bug that could be mended | a model that had not written the change |
 | `simulation.TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, which was marked | The same without its mark, once for each follower whose second the leader ignores | [A close takes in the books of a majority](guestbook.md) | not yet |
 | The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | not yet |
 | `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | not yet |
@@ -133,3 +133,5 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | not yet |
 | `simulation.TestSlowVotersCannotPutOffTheHardStop` | The same with twelve seeds. Each must seal by the hard stop and mark it. A voter is refused as before, or saved with a whole floor, and some seed must save nobody | It rested on its seed. On unchanged code it failed with 9 of 16 seeds, in which a slow voter lodged in time, and [fewer messages](fewer-events.md) made its own seed one of those | not yet |
 | `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | not yet |
+| The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
+| The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | not yet |
