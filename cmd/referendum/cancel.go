@@ -179,13 +179,13 @@ func (c *cancelCmd) done(d *desk, one clerk.Cancellation, closed []int) []byte {
 		text = fmt.Appendf(text, "  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
 	}
 	m := d.client.Manifest()
-	for _, referendum := range m.Offices[d.office].ReferendaOf(one.Order.Dispatch.Open) {
-		switch r := &m.Referenda[referendum]; {
-		case one.Earlier && slices.Contains(closed, referendum):
+	for referendum, due := range one.Ballots(m, closed) {
+		switch r := &m.Referenda[referendum]; due {
+		case clerk.NoLongerDue:
 			text = fmt.Appendf(text, "  Voting on %s has closed since, so there is no paper ballot for it.\n", r.ID)
-		case time.Now().Before(r.Opens):
+		case clerk.DueAtOpening:
 			text = fmt.Appendf(text, "  The paper ballot for %s is due when it opens, at %s, and not before.\n", r.ID, r.Opens.Local().Format(time.RFC3339))
-		default:
+		case clerk.DueNow:
 			text = fmt.Appendf(text, "  Hand out the paper ballot for %s.\n", r.ID)
 		}
 	}

@@ -56,7 +56,7 @@ type commands struct {
 	Monitor monitorCmd `cmd:"" group:"operators" help:"Watch replicas, queues, turnout and whom a total waits for."`
 	MayStop mayStopCmd `cmd:"" group:"operators" help:"See whether a replica or a host can be stopped now, as for an upgrade."`
 
-	Clerk     clerkCmd     `cmd:"" group:"clerks" help:"Serve the clerk's page on this machine: find residents, scan cards, replace letters, enter returns."`
+	Clerk     clerkCmd     `cmd:"" group:"clerks" help:"Serve the clerk's page on this machine: find residents, scan cards, cancel or replace letters, enter returns."`
 	Voted     votedCmd     `cmd:"" group:"clerks" help:"See whether a resident has voted."`
 	List      listCmd      `cmd:"" group:"clerks" help:"List by name those who voted, or who were not served."`
 	Desk      deskCmd      `cmd:"" group:"clerks" help:"Register those who vote on paper, by the barcodes of their letters."`

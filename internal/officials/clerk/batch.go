@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -137,6 +139,34 @@ func (c Canceller) send(ctx context.Context, order *record.Order) (earlier bool,
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
 	defer cancel()
 	return Cancel(ctx, c.Client, order, c.Sent)
+}
+
+// A Due says when a resident gets a paper ballot.
+type Due string
+
+// The times.
+const (
+	DueNow       Due = "now"
+	DueAtOpening Due = "atOpening"
+	NoLongerDue  Due = "closed" // an earlier run's order took effect, and the polls have closed since
+)
+
+// Ballots yields each referendum for which an order that took effect gives a paper ballot.
+// If the order is an earlier run's, closed must be what [Canceller.Closed] returns.
+func (one *Cancellation) Ballots(m *federation.Manifest, closed []int) iter.Seq2[int, Due] {
+	return func(yield func(int, Due) bool) {
+		for _, referendum := range m.Offices[one.Order.Office].ReferendaOf(one.Order.Dispatch.Open) {
+			due := DueNow
+			if one.Earlier && slices.Contains(closed, referendum) {
+				due = NoLongerDue
+			} else if time.Now().Before(m.Referenda[referendum].Opens) {
+				due = DueAtOpening
+			}
+			if !yield(referendum, due) {
+				return
+			}
+		}
+	}
 }
 
 // Closed returns the office's referenda whose closing times, online and on paper, have come.

@@ -60,6 +60,9 @@ func cancelledEarlier(cause record.Cause) error {
 	return fmt.Errorf("the credential was cancelled earlier, with the cause %q", cause)
 }
 
+// ErrOtherDesk means that the same cancellation has taken effect, but not as this desk's copy.
+var ErrOtherDesk = errors.New("the credential is cancelled by another desk's order, unless this desk's machine or folder has had another name since it was sent")
+
 // Cancel sends a signed cancellation that is noted as [Sending]. It succeeds for one desk at most, however many send
 // the same. The order then has the dispatch of the copy that took effect, and earlier says that it is an earlier run's.
 func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sent *Sent) (earlier bool, _ error) {
@@ -77,7 +80,7 @@ func Cancel(ctx context.Context, client *remote.Client, order *record.Order, sen
 	}
 	switch {
 	case errors.Is(err, api.ErrRefused) && earlier:
-		return false, errors.New("the credential is cancelled by another desk's order, unless this desk's machine or folder has had another name since it was sent")
+		return false, ErrOtherDesk
 	case errors.Is(err, api.ErrRefused):
 		return false, fmt.Errorf("the office did not cancel the credential, and nothing has changed: %w", refusal)
 	case err != nil:

@@ -101,6 +101,17 @@ func (s *Standing) In(m *federation.Manifest, row Row, referendum int) State {
 	return HasNotVoted
 }
 
+// Unused returns the lanes of the questions in which the resident of a row could still get a paper ballot, if their polls are open.
+func (s *Standing) Unused(m *federation.Manifest, office int, row Row) (lanes federation.Lanes) {
+	_, ended := s.Ended()
+	for _, referendum := range m.Offices[office].Questions() {
+		if state := s.In(m, row, referendum); state == HasNotVoted && !ended || state == IsOwedPaper {
+			lanes |= m.Offices[office].LanesOf(referendum)
+		}
+	}
+	return lanes
+}
+
 // ReplacedBy reports whether the resident was given a credential of the reserve.
 func (s *Standing) ReplacedBy(credential sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Cancellations, func(o *record.Order) bool { return o.Cancel.Replacement == credential })

@@ -219,6 +219,58 @@ func TestAClerksDayInABrowser(t *testing.T) {
 	h.makeAReturn()
 }
 
+func TestAPaperBallotIsHandedOutOnce(t *testing.T) {
+	h := newHall(t)
+	signFirst := func(place int, cause string) {
+		h.open(fmt.Sprint(place))
+		h.click("#" + cause)
+		h.click("#next")
+		h.sign("deputy.key", "")
+		h.says(cause+"-waiting", "One official has signed", "Has not voted")
+		h.click("#next")
+	}
+	signFirst(first, "paper")
+	h.sign("chair.key", passphrase)
+	h.says("paper", "Zoë Müller", "coastal railway", "Hand it out")
+	h.leave(func() { h.do(chromedp.Reload()) })
+	if h.says("paper-again", "Votes on paper"); h.holds(`document.querySelector("#ballots, #next")`) {
+		h.Error("a reload leads to a second ballot")
+	}
+
+	// The second signature is sent, and the program stops before the browser has fetched the answer.
+	signFirst(first+2, "paper")
+	h.choose("key", h.file("chair.key"))
+	h.leave(func() {
+		h.holds(fmt.Sprintf(`passphrase.value = %q, fetch(sign.form.action, {method: "POST", body: new FormData(sign.form), redirect: "manual"}).then(() => location = "find")`, passphrase))
+	})
+	h.start()
+	h.open(fmt.Sprint(first + 2))
+	h.says("untold", "Votes on paper", "has not shown its outcome")
+	h.click("#next")
+	h.says("paper-learnt", "Hand it out")
+	if h.open(fmt.Sprint(first + 2)); h.holds(`document.querySelector("#next, .offers")`) {
+		h.Error("an outcome that was shown is offered again")
+	}
+
+	signFirst(first+3, "died")
+	h.sign("chair.key", passphrase)
+	h.says("died", "The death is recorded")
+	if h.open(fmt.Sprint(first + 3)); h.holds(`document.querySelector("#next, .offers")`) {
+		h.Error("one who has died is offered a vote")
+	}
+	h.says("dead", "cancelled (death)")
+
+	// Whoever takes the port next must get no key from a tab that was left open.
+	signFirst(first+4, "paper")
+	h.stop()
+	for until := time.Now().Add(time.Minute); h.holds(`document.querySelector("form, a[href]")`); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(until) {
+			h.Fatal("a tab still leads to the port of a page that has stopped")
+		}
+	}
+	h.says("stopped", "The program has stopped")
+}
+
 func (h *hall) findResidents() {
 	h.enter("ros" + kb.Enter)
 	h.says("find", "49 residents found")
@@ -230,8 +282,8 @@ func (h *hall) findResidents() {
 	h.says("markup", markup, "Has not voted")
 	h.open("1")
 	h.says("voted", "Has voted online")
-	if h.holds(`document.getElementById("spare")`) {
-		h.Error("one who has voted is offered another letter")
+	if h.holds(`document.querySelector("#spare, .offers")`) {
+		h.Error("one who has voted is offered another letter, or a paper ballot")
 	}
 	for language, words := range map[string]string{"de": "Hat online abgestimmt", "fr": "A voté en ligne", "it": "Ha votato online"} {
 		h.click("a[lang=" + language + "]")
@@ -242,6 +294,7 @@ func (h *hall) findResidents() {
 
 func (h *hall) replaceALetter() {
 	h.open("mueller zoe")
+	h.click("#lost")
 	h.submit("spare", "0000007")
 	h.says("no-spare", "is not a spare letter")
 	h.submit("spare", "reserve-1")
@@ -266,10 +319,12 @@ func (h *hall) replaceALetter() {
 	h.leave(func() { h.do(chromedp.Reload()) })
 	h.says("replaced", "reserve-1 is now good")
 	h.open("zoe")
+	h.click("#lost")
 	h.says("was-replaced", "replaced with reserve-1")
 	h.submit("spare", "reserve-1")
 	h.says("earlier", "issued to this resident earlier")
 	h.open(fmt.Sprint(first + 2))
+	h.click("#lost")
 	h.submit("spare", "reserve-1")
 	h.says("issued", "issued already")
 }

@@ -2,11 +2,14 @@ package clerkpage
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"io"
 	"net/http"
 	"strings"
 
+	"github.com/gobwas/ws"
 	"golang.org/x/text/language"
 
 	"referendum/internal/web/texts"
@@ -43,7 +46,7 @@ func same(given, secret string) bool {
 func (g guard) admits(r *http.Request) bool { return same(r.PathValue("secret"), g.secret) }
 
 var headers = map[string]string{
-	"Content-Security-Policy":      "default-src 'none'; script-src 'self'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'",
+	"Content-Security-Policy":      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'",
 	"Referrer-Policy":              "same-origin", // with no-referrer, a browser would hide the Origin of our own forms too
 	"Cache-Control":                "no-store",
 	"X-Content-Type-Options":       "nosniff",
@@ -66,6 +69,24 @@ func (g guard) protect(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// holdOpen keeps a tab's WebSocket open while the page runs. Once that ends, another user of the machine can take the port, so
+// the tab's script then removes its forms and links. A plain request would not do, since a browser allows a host only six.
+func (g guard) holdOpen(running context.Context, w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Origin") != "http://"+g.host {
+		http.NotFound(w, r)
+		return
+	}
+	conn, _, _, err := ws.UpgradeHTTP(r, w)
+	if conn == nil {
+		return
+	}
+	defer conn.Close()
+	if err == nil {
+		defer context.AfterFunc(running, func() { _ = conn.Close() })()
+		_, _ = io.CopyN(io.Discard, conn, 1) // a tab sends nothing but its goodbye
+	}
 }
 
 // entranceLanguage takes the one that the reader has chosen, or else the browser's best.

@@ -1,4 +1,4 @@
-// Package clerkpage is the page with which a town's clerks find residents, scan cards, replace lost letters and enter
+// Package clerkpage is the page with which a town's clerks find residents, scan cards, cancel or replace letters and enter
 // returns. It is served on the clerk's own machine. The packages clerk and canvass do its work, as they do the commands'.
 // It holds no official's key: an official hands hers in with each signature.
 package clerkpage
@@ -69,7 +69,7 @@ type Page struct {
 // its history keeps no key or passphrase, and a reload sends no form a second time.
 type answer struct {
 	name string
-	html []byte
+	show func(*visit)
 }
 
 const answersKept = 64
@@ -92,7 +92,7 @@ func Open(ctx context.Context, c Config) (_ *Page, err error) {
 
 // Serve runs until ctx ends, and then finishes the requests that it has in hand.
 func (p *Page) Serve(ctx context.Context) error {
-	server := &http.Server{Handler: p.protect(p.routes()), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: p.protect(p.routes(ctx)), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(p.listener) }()
 	var err error
@@ -107,15 +107,16 @@ func (p *Page) Serve(ctx context.Context) error {
 	return err
 }
 
-func (p *Page) routes() http.Handler {
+func (p *Page) routes(running context.Context) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /static/{file}", http.FileServerFS(files))
+	mux.HandleFunc("GET /running", func(w http.ResponseWriter, r *http.Request) { p.holdOpen(running, w, r) })
 	mux.HandleFunc("GET /{$}", p.showEntrance)
 	mux.HandleFunc("POST /{$}", p.enter)
 	for pattern, handle := range map[string]func(*visit){
 		"GET /{secret}/{language}/find":      (*visit).find,
 		"GET /{secret}/{language}/resident":  func(v *visit) { v.showResident(nil) },
-		"POST /{secret}/{language}/resident": (*visit).replaceLetter,
+		"POST /{secret}/{language}/resident": (*visit).cancelLetter,
 		"GET /{secret}/{language}/scan":      (*visit).showScans,
 		"POST /{secret}/{language}/scan":     (*visit).scan,
 		"GET /{secret}/{language}/returns":   (*visit).listReturns,
@@ -218,12 +219,17 @@ func (v *visit) Write(html []byte) (int, error) {
 		v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		return v.w.Write(html)
 	}
+	v.answer(func(v *visit) { _, _ = v.Write(html) }) // the browser may have gone
+	return len(html), nil
+}
+
+// answer sends the browser on to fetch the answer to its form.
+func (v *visit) answer(show func(*visit)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	name := rand.Text()
-	v.answers = append(v.answers[max(len(v.answers)-answersKept, 0):], answer{name, html})
+	v.answers = append(v.answers[max(len(v.answers)-answersKept, 0):], answer{name, show})
 	v.redirect("answer?name=" + name)
-	return len(html), nil
 }
 
 func (p *Page) forgetAnswers() {
@@ -239,7 +245,7 @@ func (v *visit) showAnswer() {
 	answers := v.answers
 	v.mu.Unlock()
 	if i := slices.IndexFunc(answers, func(a answer) bool { return a.name == v.r.FormValue("name") }); i >= 0 {
-		_, _ = v.Write(answers[i].html) // the browser may have gone
+		answers[i].show(v)
 	} else {
 		v.redirect("find")
 	}

@@ -99,12 +99,16 @@ func TestOnlyItsOwnTabCanUseThePage(t *testing.T) {
 
 // Say panics for a key without a text, which must not first be seen on election day.
 func TestEveryKeyHasAText(t *testing.T) {
-	keys := []string{"lost.signTitle", "lost.warning", "lost.differs", "return.signTitle", "return.warning", "return.differs"}
+	keys := []string{"return.signTitle", "return.warning", "return.differs"}
 	add := func(prefix string, names ...any) {
 		for _, name := range names {
 			keys = append(keys, fmt.Sprint(prefix, name))
 		}
 	}
+	for _, cause := range causes {
+		add(string(cause)+".", "title", "hint", "signTitle", "warning", "differs", "refused", "notKnown", "doneTitle", "done")
+	}
+	add("ballot.", clerk.DueNow, clerk.DueAtOpening, clerk.NoLongerDue)
 	for fact := range clerk.Facts {
 		add("card.", fact)
 	}

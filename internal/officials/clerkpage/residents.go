@@ -1,14 +1,13 @@
 package clerkpage
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
-	"referendum/api"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
 )
@@ -60,8 +59,29 @@ func (v *visit) resident() (r clerk.Resident, _ *clerk.PollBook, _ error) {
 	return r, nil, mistake("find.none")
 }
 
-// lostName is by the latest letter, so that a signature which was left over stands in the way of no later replacement.
-func lostName(s clerk.Standing) string { return fmt.Sprintf("lost-%x", s.Credential[:8]) }
+// cause returns the one for which the address asks to cancel the resident's letter, or nothing.
+func (v *visit) cause() record.Cause {
+	if cause := record.Cause(v.r.URL.Query().Get("cause")); slices.Contains(causes, cause) {
+		return cause
+	}
+	return ""
+}
+
+// A residentShown is what the template "resident" gets.
+type residentShown struct {
+	ID, Book, Spare string
+	Questions       []line
+	Notes           []string
+	Offers          []offer
+	Chosen          *offer // whose form is shown
+	Signature       string
+}
+
+// An offer is something that officials can do for a resident.
+type offer struct {
+	Cause                record.Cause
+	Title, Hint, Address string
+}
 
 func (v *visit) showResident(trouble error) {
 	r, book, err := v.resident()
@@ -69,113 +89,61 @@ func (v *visit) showResident(trouble error) {
 		v.show("find", "plain", v.Say("problem.title"), nil, err)
 		return
 	}
-	shown := struct {
-		ID, Book, Spare string
-		Questions       []line
-		Notes           []string
-		MayReplace      bool
-		Signature       string
-	}{ID: r.ID, Book: v.bookName(r), Spare: v.r.PostFormValue("spare")}
+	shown := residentShown{ID: r.ID, Book: v.bookName(r), Spare: v.r.PostFormValue("spare")}
+	standing, err := v.look(r)
+	if err == nil {
+		shown.Questions, shown.Notes = v.describe(r, book, standing)
+		err = v.addOffers(&shown, r, standing)
+	}
+	v.show("find", "resident", r.Name, shown, cmp.Or(trouble, err))
+}
+
+func (v *visit) look(r clerk.Resident) (clerk.Standing, error) {
 	ctx, cancel := context.WithTimeout(v.r.Context(), v.Timeout)
 	defer cancel()
 	standing, err := clerk.Look(ctx, v.Client, v.Office, r.Key)
 	if err != nil {
-		if trouble == nil {
-			trouble = &problem{Key: "resident.unknown", Detail: err}
-		}
-		v.show("find", "resident", r.Name, shown, trouble)
-		return
+		return standing, &problem{Key: "resident.unknown", Detail: err}
 	}
-	voteLeft := false
+	return standing, nil
+}
+
+func (v *visit) describe(r clerk.Resident, book *clerk.PollBook, standing clerk.Standing) (questions []line, notes []string) {
+	cause, ended := standing.Ended()
 	for _, referendum := range v.m.Offices[v.Office].Questions() {
-		state := standing.In(v.m, r.Row, referendum)
-		voteLeft = voteLeft || state == clerk.HasNotVoted
-		shown.Questions = append(shown.Questions, line{v.question(referendum), v.Say("state." + string(state))})
+		questions = append(questions, line{v.question(referendum), v.Say("state." + string(standing.In(v.m, r.Row, referendum)))})
 	}
 	for _, order := range standing.Cancellations {
 		if spare, found := book.WithKey(order.Cancel.Replacement); found {
-			shown.Notes = append(shown.Notes, v.Say("resident.replaced", "spare", spare.ID))
+			notes = append(notes, v.Say("resident.replaced", "spare", spare.ID))
 		}
 	}
-	if len(standing.Voted) > 0 {
-		shown.Notes = append(shown.Notes, v.Say("lost.voted"))
+	if len(standing.Voted) > 0 && v.cause() == record.Lost {
+		notes = append(notes, v.Say("lost.voted"))
 	}
-	cause, ended := standing.Ended()
-	if shown.MayReplace = !ended && voteLeft; ended {
-		shown.Notes = append(shown.Notes, v.Say("resident.ended", "cause", v.Say("cause."+string(cause))))
+	if ended {
+		notes = append(notes, v.Say("resident.ended", "cause", v.Say("cause."+string(cause))))
 	}
-	shown.Signature = v.waiting(lostName(standing))
-	v.show("find", "resident", r.Name, shown, trouble)
+	return questions, notes
 }
 
-func (v *visit) replaceLetter() {
-	v.signing.Lock()
-	defer v.signing.Unlock()
-	if err := v.tryToReplaceLetter(); err != nil {
-		v.showResident(err)
+// addOffers opens the form that the address names, or else that of an order which is half done.
+func (v *visit) addOffers(shown *residentShown, r clerk.Resident, standing clerk.Standing) error {
+	untold, err := v.untold(r, standing)
+	if untold != "" {
+		shown.Notes = append(shown.Notes, v.Say("resident.untold"))
 	}
-}
-
-// tryToReplaceLetter has answered the request, unless it returns an error.
-func (v *visit) tryToReplaceLetter() error {
-	r, book, err := v.resident()
-	if err != nil {
-		return err
-	}
-	if v.discards() {
-		return v.discard(addressOf(r))
-	}
-	typed := strings.TrimSpace(v.r.PostFormValue("spare"))
-	spare, err := book.Find(typed)
-	if err != nil || spare.Name != "" {
-		return mistake("lost.noSpare", "spare", typed).in("spare")
-	}
-	ctx, cancel := context.WithTimeout(v.r.Context(), v.Timeout)
-	defer cancel()
-	sent, err := clerk.OpenSent(ctx, v.Books[r.Book]+clerk.SentSuffix, func() {})
-	if err != nil {
-		return fmt.Errorf("the desk's record, which a command may have open: %w", err)
-	}
-	defer sent.Close()
-	canceller := clerk.Canceller{Client: v.Client, Office: v.Office, Sent: sent, Timeout: v.Timeout}
-	all, err := canceller.Prepare(v.r.Context(), []clerk.Row{r.Row}, clerk.Ground{Cause: record.Lost, Spare: spare}, true)
-	if err != nil {
-		return &problem{Key: "resident.unknown", Detail: err}
-	}
-	one := &all[0]
-	if one.Err != nil && one.ReplacedBy(spare.Key) {
-		return mistake("lost.earlier", "spare", spare.ID).in("spare")
-	} else if one.Err != nil {
-		return &problem{Key: "lost.refused", Detail: one.Err}
-	}
-	facts := []line{{v.Say("find.name"), r.Name}, {v.Say("find.id"), r.ID}, {v.Say("lost.spare"), spare.ID}}
-	if !one.Order.Complete() { // or else this desk has sent it before, and has yet to learn the end
-		if _, err := v.Client.Participation(ctx, v.Office, spare.Key); err == nil {
-			return mistake("lost.issued", "spare", spare.ID).in("spare")
+	_, ended := standing.Ended()
+	for _, cause := range causes {
+		if cause != untold && (standing.Unused(v.m, v.Office, r.Row) == 0 || ended && cause != record.Paper) {
+			continue
 		}
-		s := statement{&one.Order.Document, lostName(one.Standing), "find", "lost", facts, addressOf(r)}
-		if complete, err := v.collectSignature(s); !complete {
-			return err
+		o := offer{cause, v.Say(string(cause) + ".title"), v.Say(string(cause) + ".hint"), formFor(r, cause)}
+		shown.Offers = append(shown.Offers, o)
+		signature := v.waiting(orderName(cause, standing))
+		if cause == v.cause() || v.cause() == "" && (cause == untold || signature != "") {
+			shown.Chosen, shown.Signature = &o, signature
 		}
 	}
-	if err := canceller.Send(v.r.Context(), all); err != nil {
-		return err
-	}
-	if one.Err != nil && !errors.Is(one.Err, api.ErrRefused) {
-		return &problem{Key: "lost.notKnown", Detail: one.Err}
-	}
-	v.forget(lostName(one.Standing))
-	if one.Err != nil {
-		return &problem{Key: "lost.refused", Detail: one.Err}
-	}
-	_ = sent.Tell(one.Order, v, v.render("find", "done", v.Say("lost.doneTitle"), // the resident's page says it too
-		outcome{v.Say("lost.done", "spare", spare.ID), facts, "find"}, nil))
-	return nil
-}
-
-// An outcome is what the template "done" gets.
-type outcome struct {
-	Words string
-	Facts []line
-	Next  string
+	return err
 }

@@ -186,7 +186,7 @@ func (v *visit) tryToReturn(s subject) error {
 		return v.wordMistake(err)
 	}
 	d := drafts[0]
-	done := outcome{v.Say("return.filedBefore", "number", d.Revision), v.factsOf(d.Return), "returns"}
+	done := outcome{Words: v.Say("return.filedBefore", "number", d.Revision), Facts: v.factsOf(d.Return), Next: "returns"}
 	if !d.Filed {
 		if complete, err := v.collectSignature(statement{&d.Document, s.name(), "returns", "return", done.Facts, v.formOf(s)}); !complete {
 			return err

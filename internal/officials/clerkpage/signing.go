@@ -40,7 +40,7 @@ type statement struct {
 	form     string // the address of the form in which it is typed
 }
 
-var signatureName = regexp.MustCompile(`^(lost|return)-[0-9a-f-]+$`)
+var signatureName = regexp.MustCompile(`^(paper|lost|died|return)-[0-9a-f-]+$`)
 
 // signatureFile has the vote's hash in its name, since the next vote may be held in the same folder.
 func (p *Page) signatureFile(name string) string {

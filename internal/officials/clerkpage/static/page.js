@@ -1,4 +1,4 @@
-// The page works without this script. It only guards against slips, most of them a scanner's.
+// The page works without this script. It only guards against slips.
 
 // A form is sent once, however often Enter is pressed. The browser would drop the first answer.
 let sent = false;
@@ -27,3 +27,14 @@ addEventListener("keydown", (event) => {
 
 // Once the next card is being read, the last one's verdict must not pass for its own.
 addEventListener("input", () => document.getElementById("verdict")?.remove());
+
+// Once the program has stopped, another user of this machine can take its port, so nothing may lead there any more.
+// The text stays, since the clerk may not have read the last answer. Some browsers also close the socket to send a form.
+addEventListener("DOMContentLoaded", () => {
+  new WebSocket(`ws://${location.host}/running`).onclose = () => {
+    if (sent) return;
+    for (const way of document.querySelectorAll("form, nav, .button")) way.remove();
+    for (const link of document.querySelectorAll("a")) link.removeAttribute("href");
+    document.getElementById("stopped").hidden = false;
+  };
+});
