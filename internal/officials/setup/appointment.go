@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/base/plaintext"
 	"referendum/sig"
 )
 
@@ -71,7 +72,7 @@ func ReadAppointment(m *federation.Manifest, path string) (boards []*federation.
 }
 
 func readAppointmentLines(path string) ([]string, error) {
-	text, err := ParseFile(path, maxAppointmentBytes, toUTF8)
+	text, err := ParseFile(path, maxAppointmentBytes, plaintext.ToUTF8)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/durable"
 	"referendum/internal/base/pause"
+	"referendum/internal/base/plaintext"
 	"referendum/merkle"
 	"referendum/record"
 )
@@ -67,7 +68,7 @@ var ErrSaysOtherwise = errors.New("it declares something else than this command 
 
 // TakeSignatures gives some documents the signatures in the content of a file that [SignDocuments] has written.
 func TakeSignatures(m *federation.Manifest, file []byte, documents ...*record.Document) error {
-	text, err := toUTF8(file)
+	text, err := plaintext.ToUTF8(file)
 	if err != nil {
 		return err
 	}

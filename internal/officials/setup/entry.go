@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/base/plaintext"
 	"referendum/merkle"
 	"referendum/sig"
 )
@@ -65,7 +66,7 @@ func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 }
 
 func decodeEntry(file []byte) (e entry, _ error) {
-	text, err := toUTF8(file)
+	text, err := plaintext.ToUTF8(file)
 	if err != nil {
 		return e, fmt.Errorf("this is not an office's entry: %w", err)
 	}

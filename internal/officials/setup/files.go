@@ -9,6 +9,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
+	"referendum/internal/base/plaintext"
 )
 
 // maxSmallFile bounds every file that holds keys or describes one office.
@@ -33,7 +34,7 @@ func ReadRoll(path string) (*federation.Roll, error) {
 
 // ReadText reads a text that a person saved.
 func ReadText(path string) (string, error) {
-	text, err := ParseFile(path, federation.MaxManifestBytes, toUTF8)
+	text, err := ParseFile(path, federation.MaxManifestBytes, plaintext.ToUTF8)
 	return string(text), err
 }
 

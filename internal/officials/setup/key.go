@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"referendum/internal/base/durable"
+	"referendum/internal/base/plaintext"
 	"referendum/sig"
 )
 
@@ -74,7 +75,7 @@ func keyLine(label string, key [32]byte) []byte {
 
 // parseKeyLine never quotes the file, which may hold a secret.
 func parseKeyLine(file []byte, label string, otherwise error) (key [32]byte, _ error) {
-	text, err := toUTF8(file)
+	text, err := plaintext.ToUTF8(file)
 	text, found := bytes.CutPrefix(bytes.TrimSpace(text), []byte(label))
 	if err != nil || !found {
 		return key, otherwise

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"referendum/internal/base/durable"
+	"referendum/internal/base/plaintext"
 	"referendum/sig"
 )
 
@@ -58,7 +59,7 @@ func lockKey(key sig.PrivateKey, passphrase string) ([]byte, error) {
 
 // unlockKey returns a plain file as it is.
 func unlockKey(file []byte, ask func() (string, error)) ([]byte, error) {
-	text, err := toUTF8(file)
+	text, err := plaintext.ToUTF8(file)
 	if text = bytes.TrimSpace(text); err != nil || !bytes.HasPrefix(text, []byte(armor.Header)) {
 		return file, nil
 	}

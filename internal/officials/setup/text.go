@@ -10,19 +10,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
-)
 
-// toUTF8 reads UTF-8, or the UTF-16 with a byte-order mark that Windows saves.
-func toUTF8(file []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file)
-	if at := bytes.IndexAny(text, "\x00\ufffd"); at >= 0 {
-		return nil, fmt.Errorf("line %d is not UTF-8 text: save the file as UTF-8", 1+bytes.Count(text[:at], []byte("\n")))
-	}
-	return text, err
-}
+	"referendum/internal/base/plaintext"
+)
 
 // checkOnce refuses two keys of a table that differ only in case. The library takes both for one setting, and keeps the last.
 func checkOnce(value any) error {
@@ -49,7 +40,7 @@ func checkOnce(value any) error {
 
 // decodeTOML fills a struct, and explains a mistake to someone who knows no TOML.
 func decodeTOML(file []byte, into any) error {
-	text, err := toUTF8(file)
+	text, err := plaintext.ToUTF8(file)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package texts
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 
 	"referendum/federation"
+	"referendum/internal/base/plaintext"
 )
 
 // Texts are the words of one language, by key.
@@ -92,8 +94,15 @@ func (t Texts) translate(language string, file []byte, retired []string) error {
 	if !languageTag.MatchString(language) {
 		return errors.New("the name must be a language tag, as in de.json or pt-BR.json")
 	}
+	file, err := plaintext.ToUTF8(file)
+	if err != nil {
+		return err
+	}
 	var translated Texts
-	if err := json.Unmarshal(file, &translated); err != nil {
+	err = json.Unmarshal(file, &translated)
+	if broken, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d is not JSON: %w", 1+bytes.Count(file[:broken.Offset], []byte("\n")), err)
+	} else if err != nil {
 		return err
 	}
 	for _, key := range retired {
@@ -102,7 +111,7 @@ func (t Texts) translate(language string, file []byte, retired []string) error {
 	for key, text := range translated {
 		original, known := t[key]
 		if !known {
-			return fmt.Errorf("the page has no text %q", key)
+			return fmt.Errorf("the English original has no text %q", key)
 		}
 		if want := placeholders(original); text == "" || !slices.Equal(placeholders(text), want) {
 			return fmt.Errorf("the text %q must not be empty, and must have the placeholders %v", key, want)

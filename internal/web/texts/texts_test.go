@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -47,6 +48,17 @@ func TestOperatorsTranslations(t *testing.T) {
 	} {
 		if _, err := read(bad[0], bad[1]); err == nil {
 			t.Errorf("%s was accepted", bad)
+		}
+	}
+}
+
+func TestATranslationAsWindowsSavesIt(t *testing.T) {
+	if languages, err := read("de.json", "\ufeff{\r\n\"leave\": \"Zurück\"}"); err != nil || languages["de"]["leave"] != "Zurück" {
+		t.Errorf("a byte-order mark: %v", err)
+	}
+	for file, want := range map[string]string{"{\n\"leave\": \"Zur\xfcck\"}": "line 2 is not UTF-8", "{\n\"leave\": \"x\",}": "line 2 is not JSON", "": "line 1 is not JSON"} {
+		if _, err := read("de.json", file); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", file, err, want)
 		}
 	}
 }
