@@ -26,14 +26,18 @@ type Resident struct {
 
 // ReadDirectory reads some poll books whole, with their supplements.
 func ReadDirectory(paths []string) (*Directory, error) {
-	d := &Directory{Cards: Cards{}, paths: paths, supplements: describeSupplements(paths)}
-	var names []string // of all rows, one book after another
+	d := &Directory{paths: paths, supplements: describeSupplements(paths)}
+	rows := 0
 	for _, path := range paths {
 		book, err := ReadPollBook(path)
 		if err != nil {
 			return nil, err
 		}
-		d.Books = append(d.Books, book)
+		d.Books, rows = append(d.Books, book), rows+len(book.Rows)
+	}
+	d.Cards = make(Cards, rows)
+	names := make([]string, 0, rows) // of all rows, one book after another
+	for _, book := range d.Books {
 		for i := range book.Rows {
 			row := &book.Rows[i]
 			if names = append(names, row.Name); row.Card == "" {

@@ -13,24 +13,21 @@ const mostQueryWords = 8
 type NameIndex struct {
 	names   int
 	words   []string  // sorted, in each of their spellings
-	holders [][]int32 // for each word, the places of the names that have it
+	holders [][]int32 // for each word, the places of the names that have it, in no order and perhaps twice
 }
 
 // NewNameIndex makes the index of a list.
 func NewNameIndex(names []string) *NameIndex {
-	holders := map[string][]int32{}
+	written := map[string][]int32{} // since many names share a part, which is then spelt only once
 	for place, name := range names {
-		both := spellings(name)
-		for _, spelt := range slices.Compact(both[:]) {
-			all := words(spelt)
-			if strings.ContainsAny(spelt, apostrophes) { // so that "odowd" finds O'Dowd too
-				all = append(all, words(without(spelt, isApostrophe))...)
-			}
-			for _, word := range all {
-				if list := holders[word]; list == nil || list[len(list)-1] != int32(place) {
-					holders[word] = append(list, int32(place))
-				}
-			}
+		for part := range strings.FieldsSeq(name) {
+			written[part] = append(written[part], int32(place))
+		}
+	}
+	holders := map[string][]int32{}
+	for part, places := range written {
+		for _, word := range wordsToFind(part) {
+			holders[word] = append(holders[word], places...)
 		}
 	}
 	x := &NameIndex{names: len(names), words: slices.Sorted(maps.Keys(holders))}
@@ -38,6 +35,15 @@ func NewNameIndex(names []string) *NameIndex {
 		x.holders = append(x.holders, holders[word])
 	}
 	return x
+}
+
+// wordsToFind returns each word of a name in each of its spellings.
+func wordsToFind(name string) (all []string) {
+	for _, spelt := range spellings(name) {
+		all = slices.Concat(all, words(spelt), words(without(spelt, isApostrophe))) // so that "odowd" finds O'Dowd too
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // Search returns the places of at most so many names, and how many there are in all, in which each word of the query begins
