@@ -32,8 +32,8 @@ type Rule struct {
 	// Farthest is the longest round trip that the office has seen of a voter. It can only make
 	// the office wait longer, so an auditor leaves it out.
 	Farthest time.Duration
-	// Led is since when the leader has led, and so knows every voter for whom the office may be waiting. Trouble
-	// that began earlier always counts. That too can only make the office wait longer, and an auditor leaves it out.
+	// Led is since when the leader has known every voter for whom the office may be waiting: its doors have told it that no other is
+	// on the way. Trouble that began earlier always counts. That too can only make the office wait longer, and an auditor leaves it out.
 	Led time.Duration
 	// Lenient gives a report as long at a calm office as at any other. Manifests before version 6
 	// need that, because their closing times were chosen with that wait in mind.

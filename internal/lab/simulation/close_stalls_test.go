@@ -256,3 +256,24 @@ func TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed(t *testing.T) {
 		})
 	}
 }
+
+// A server has a new key, so the doors are still open for her after the closing time. The office stands still as she dials.
+func TestAStallCountsWhileTheDoorsStillExpectASlowVoter(t *testing.T) {
+	t.Parallel()
+	const learning = 12 * sec
+	for _, lasts := range []time.Duration{sec, 3 * sec, 6 * sec, 12 * sec} {
+		t.Run(lasts.String(), func(t *testing.T) {
+			t.Parallel()
+			v := newAmendedTown(t, townMixing.Overtime)
+			v.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+				return afterSearching(session, learning)
+			}
+			arriving(v.Simulation, townLastCall-sec/10+learning, slowLine)
+			v.After(townLastCall+learning, func() {
+				each(v.Offices[leaf], func(m *world.Machine) { v.After(lasts, m.Pause()) })
+				v.After(lasts, v.CutVoters())
+			})
+			expectSaved(t, v.Simulation, v.Voters)
+		})
+	}
+}
