@@ -104,3 +104,26 @@ func TestKeeperThatHoldsNoKeyOnlyRecords(t *testing.T) {
 		t.Error("the other keepers have recorded nothing")
 	}
 }
+
+// Officials who stand in for lost recorders compare with those that are left, so each must learn of each batch.
+// That holds although the town asks only four, and whichever replicas of the others are dead.
+func TestEveryRecorderLearnsOfEveryBatch(t *testing.T) {
+	t.Parallel()
+	recorders := recordedFederation.Manifest.Recorders(leaf)
+	for dead := range 3 {
+		s, leftOut := newRecordedVote(t), recorders[0]
+		s.Offices[leftOut][dead].Kill()
+		s.Drop = func(e world.Event) bool { return e.Message == host.KindToHolder && e.Peer.Office == leftOut }
+		passUntil(s, heldCloses)
+		expectCountWithin(t, s, 5*time.Second)
+		s.Pass(20 * time.Second)
+		var batches []int
+		for _, office := range recorders {
+			ids, _ := simulation.NodeOn(s.Leader(office)).HeldBatches(leaf, 0)
+			batches = append(batches, len(ids))
+		}
+		if slices.Min(batches) == 0 || slices.Min(batches) != slices.Max(batches) {
+			t.Errorf("with replica %d of the first dead, the recorders have %v batches", dead, batches)
+		}
+	}
+}

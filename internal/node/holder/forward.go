@@ -12,24 +12,34 @@ import (
 
 // An office needs the records of only two holders, and could keep the third ignorant. If those two
 // were then lost, officials who stand in for them would find no record to compare with. So recorders
-// pass their records on to the holders. They try once, and no mix waits for that.
+// pass their records on to each other. No mix waits for that.
 
-// mentionAfter is the time that the office has to show a batch to the other holders itself. The
-// first mention dials new links, so it also lets the totals come first after a close.
-const mentionAfter = 3 * time.Second
+const (
+	// mentionAfter is the time that the office has to show a batch to the other holders itself. The
+	// first mention dials new links, so it also lets the totals come first after a close.
+	mentionAfter = 3 * time.Second
+	// repeatAfter does that even in the largest federation. The spare recorders then log the batch too.
+	repeatAfter = 15 * time.Second
+)
 
-// mentionLater tells the replica of the same number in each other holder that a batch is recorded. A follower leaves that to its leader.
+// mentionLater tells other recorders that a batch is recorded. At first only a leader does, and only to the holders. Then each replica
+// tells all recorders, so that nothing rests on one machine. Replicas take turns, or each would be asked for the batch.
 func (h *Holder) mentionLater(s subject, id sig.Digest) {
 	h.Host.After(mentionAfter, func() {
-		if h.follows {
-			return
-		}
-		for _, office := range h.m.Holders(s.office) {
-			if to := (federation.ReplicaID{Office: office, Replica: h.Signer.ID().Replica}); office != h.self && h.m.HasReplica(to) {
-				h.tellHolder(to, Mention, s, id[:])
-			}
+		if !h.follows {
+			h.mention(h.m.Holders(s.office), s, id)
 		}
 	})
+	h.Host.After(repeatAfter+time.Duration(h.Signer.ID().Replica)*time.Second, func() { h.mention(h.m.Recorders(s.office), s, id) })
+}
+
+// mention tells the replica of the same number in each of some offices.
+func (h *Holder) mention(offices []int, s subject, id sig.Digest) {
+	for _, office := range offices {
+		if to := (federation.ReplicaID{Office: office, Replica: h.Signer.ID().Replica}); office != h.self && h.m.HasReplica(to) {
+			h.tellHolder(to, Mention, s, id[:])
+		}
+	}
 }
 
 func (h *Holder) tellHolder(to federation.ReplicaID, topic Topic, s subject, body []byte) {
