@@ -44,6 +44,13 @@ func TestThreeWhoQuitTogetherHoldUpNoVillage(t *testing.T) {
 	closeUnexcused(t, 5000379, drawVillage(5000379))
 }
 
+// The network fails for 6 s, and swallows the goodbyes of voters whose ballots are held. The office waits for them until its hard stop.
+func TestLostGoodbyesOfHeldVotersHoldUpNoVillage(t *testing.T) {
+	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `closed-late=1m3\d(\.\d+)?s`)
+	t.Parallel()
+	closeUnexcused(t, 9000848, drawVillage(9000848))
+}
+
 // The only one who gets in before the closing time says that he began while others still got through.
 func TestAVillageBelievesOneWhoBeganBeforeItsLull(t *testing.T) {
 	known.Bug(t, "outage-without-a-trace", `q1:unserved=2\(`)

@@ -16,7 +16,7 @@ import (
 	"referendum/voter"
 )
 
-const defaultLastCall, defaultOvertime = 12 * time.Minute, 10 * time.Minute
+const defaultLastCall, defaultOvertime, defaultPatience = 12 * time.Minute, 10 * time.Minute, 3500 * time.Millisecond
 
 // expectDown wants a seal to list nothing after the start of the vote but an outage of its own, with both ends true within some time.
 func expectDown(t *testing.T, s *simulation.Simulation, within time.Duration, o outage) {
@@ -34,6 +34,17 @@ func TestRandomVillageCloseWithDefaultTimes(t *testing.T) {
 	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
 		x := drawVillage(seed)
 		x.LastCall, x.Overtime, x.Extension, x.Stay = defaultLastCall, defaultOvertime, 0, seed%2 == 0
+		x.Unexcused = true
+		randomClose(t, seed, x)
+	})
+}
+
+// These are the faults of TestRandomClose. The default patience leaves few voters in line for an outage to cut off.
+func TestRandomCloseWithDefaultTimes(t *testing.T) {
+	t.Parallel()
+	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
+		x := drawSetting(seed, false)
+		x.LastCall, x.Overtime, x.Patience, x.Extension, x.Stay = defaultLastCall, defaultOvertime, defaultPatience, 0, seed%2 == 0
 		x.Unexcused = true
 		randomClose(t, seed, x)
 	})
@@ -82,7 +93,10 @@ func TestASealSaysWhenItsLastVoterWasHeard(t *testing.T) {
 	}
 }
 
-var longOutages = flag.Bool("long-outages", false, "play TestLongOutages")
+var (
+	longOutages = flag.Bool("long-outages", false, "play TestLongOutages")
+	inTowns     = flag.Bool("in-towns", false, "play it in towns, and not in villages")
+)
 
 // TestLongOutages is the measurement of journal/close-by-gaps.md. Each village has an outage over last call that lasts from
 // 9 to 19 minutes. It logs how many punctual voters are unserved, and fails if the office's own failure has cost a vote.
@@ -92,6 +106,10 @@ func TestLongOutages(t *testing.T) {
 	}
 	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
 		x, r := drawVillage(seed), rand.New(rand.NewPCG(seed, 9))
+		if *inTowns {
+			x = drawSetting(seed, false)
+			x.Day, x.Spread, x.Cheats = 40*sec, oneOf(r, 15*sec, 38*sec), 0
+		}
 		x.Faults, x.LastCall, x.Overtime, x.Extension, x.Liars, x.Late, x.Stay = nil, defaultLastCall, defaultOvertime, 0, 0, 0, seed%2 == 0
 		x.Questions, x.Gap, x.Later, x.Skips, x.Ends = 1, 0, 0, 0, 0
 		e := newEvening(t, seed, x)
@@ -120,7 +138,7 @@ func TestLongOutages(t *testing.T) {
 				unserved++
 			}
 		}
-		t.Logf("LONG seed=%d kind=%s second=%s lasts=%.0f unserved=%d marked=%t", seed, kind, second, lasts.Seconds(), unserved, seal.IsMarked())
+		t.Logf("LONG seed=%d kind=%s second=%s lasts=%.0f unserved=%d marked=%t %v", seed, kind, second, lasts.Seconds(), unserved, seal.IsMarked(), seal.Evening.Since(federationtest.Opens))
 		if unserved > 0 && (kind == "restart" || kind == "dark") {
 			t.Error("the office has not made up its own outage")
 		}

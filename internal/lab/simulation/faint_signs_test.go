@@ -3,10 +3,12 @@ package simulation_test
 // This file has outages of the voters' network that leave only a faint sign. With the default times the seal must have a mark.
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
@@ -112,4 +114,69 @@ func TestAnyWordOfALullMarksTheSeal(t *testing.T) {
 		}
 		expectMark(t, s, true)
 	}
+}
+
+// The office misses a dropout only some seconds after she has gone. The voter who got through meanwhile is its last news.
+func TestAVoterWhoIsHeardBeforeADropoutIsMissedEndsTheDoubt(t *testing.T) {
+	t.Parallel()
+	t.Run("one is cut off", func(t *testing.T) {
+		s, _ := quietTown(t, 1)
+		cutVoters(s, faintFails, defaultCloses+3*sec, arriving(s, faintFails+2*sec, 20*time.Millisecond))
+		expectMark(t, s, false)
+	})
+	t.Run("two fall silent", func(t *testing.T) {
+		s, last := quietTown(t, 2)
+		for _, v := range last {
+			v.Silent, v.Returns = true, defaultCloses
+			v.Watch = func(v *simulation.Voter, p voter.Progress) {
+				if p.Stage == voter.Lodging && s.Now() < townLastCall {
+					v.Vanish()
+				}
+			}
+		}
+		arriving(s, faintFails+sec, 20*time.Millisecond)
+		s.Pass(defaultCloses)
+		expectMark(t, s, false)
+	})
+}
+
+// The log has no last voter, since she was heard over a minute before last call.
+func TestAFailoverKeepsAFaintSignFromBeforeTheEvening(t *testing.T) {
+	t.Parallel()
+	const lastCall = 2 * time.Minute
+	mixing := townMixing
+	mixing.LastCall = defaultLastCall
+	s := townMixedBy(t, 1, 400, mixing, hours{0, lastCall + defaultLastCall})
+	s.FillPool(leaf, 0, sec)
+	arriving(s, faintFails-180*time.Millisecond, 100*time.Millisecond)
+	cutVoters(s, faintFails, lastCall+defaultLastCall+3*sec)
+	failOver(s, lastCall+time.Minute)
+	s.Pass(lastCall + defaultLastCall + 3*sec)
+	if finishVote(t, s); s.Seal(leaf, 0).CutShort == 0 {
+		t.Errorf("the seal has no mark, and lists %v", s.Seal(leaf, 0).Evening)
+	}
+}
+
+var ordinaryEvenings = flag.Bool("ordinary-evenings", false, "play TestOrdinaryEvenings")
+
+// TestOrdinaryEvenings is the measurement of journal/faint-signs.md. Voters come until last call, and nobody after it. The
+// packets of one in twenty stop for good while she votes, and nothing else goes wrong. It logs whether the seal has a mark.
+func TestOrdinaryEvenings(t *testing.T) {
+	if !*ordinaryEvenings {
+		t.Skip("it needs -ordinary-evenings")
+	}
+	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
+		mixing := townMixing
+		mixing.LastCall, mixing.Patience = 2*time.Minute, defaultPatience
+		s := townMixedBy(t, seed, 400, mixing, hours{0, townLastCall + mixing.LastCall})
+		s.FillPool(leaf, 0, sec)
+		perSecond := []int{1, 5}[seed%2]
+		for _, v := range addHonest(s, 10*perSecond, townLastCall-10*sec, townLastCall) {
+			if s.Chance(0.05) {
+				s.After(v.Arrives+s.Between(3*v.RoundTrip/2, 3*v.RoundTrip), func() { s.CutVoter(v.Number) })
+			}
+		}
+		s.Pass(townLastCall + mixing.LastCall + 3*sec)
+		t.Logf("EVENING seed=%d per-second=%d marked=%t %v", seed, perSecond, s.Seal(leaf, 0).IsMarked(), s.Seal(leaf, 0).Evening.Since(federationtest.Opens))
+	})
 }

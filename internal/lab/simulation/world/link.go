@@ -80,6 +80,13 @@ func (w *World) CutVoters(spared ...int) (mend func()) {
 	return func() { w.votersCut-- }
 }
 
+// CutVoter loses every packet of one address, for good.
+func (w *World) CutVoter(address int) { w.lostVoters = append(w.lostVoters, address) }
+
+func (w *World) isCut(address int) bool {
+	return w.votersCut > 0 && !slices.Contains(w.spared, address) || slices.Contains(w.lostVoters, address)
+}
+
 func (l *Link) accept() {
 	p := l.machine.process
 	if p == nil {
@@ -148,7 +155,7 @@ func (l *Link) Abandon() {
 // carry has something arrive at one end, behind all that is on its way there.
 func (l *Link) carry(last *time.Duration, arrive func()) {
 	m, w := l.machine, l.machine.world
-	if !l.dead && w.votersCut > 0 && !slices.Contains(w.spared, l.client.Address) {
+	if !l.dead && w.isCut(l.client.Address) {
 		l.dead, l.ending = true, host.Unreachable
 		w.After(timing.Unacked, l.closeServer)
 	}

@@ -18,8 +18,9 @@ import (
 
 // A World holds the machines and the queue of what is yet to happen to them.
 type World struct {
-	votersCut int   // how many cuts of the voters' network are in force
-	spared    []int // by that
+	votersCut  int   // how many cuts of the voters' network are in force
+	spared     []int // by that
+	lostVoters []int // the addresses that are cut off by themselves
 
 	// Rand is the source of every choice that the world makes.
 	Rand *rand.Rand

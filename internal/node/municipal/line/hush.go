@@ -2,6 +2,7 @@ package line
 
 import (
 	"slices"
+	"time"
 
 	"referendum/internal/shutting"
 	"referendum/internal/timing"
@@ -13,6 +14,7 @@ import (
 
 // A hush is the time since a voter was last heard. It has the weight of each who has gone missing in it, by place on the roll.
 type hush struct {
+	since  time.Duration // when that voter sent her frame, on the host's clock
 	missed map[int]int
 	weight int
 }
@@ -27,19 +29,31 @@ func (l *Line) believesFaintSigns() bool {
 	return !l.evening.rule.Lenient && l.evening.rule.Closes >= timing.Doubt
 }
 
-// missInHush notes a voter who has gone missing.
+// missInHush notes a voter who has gone missing, unless another has got through since she went.
 func (l *Line) missInHush(v *voter, how ending) {
 	h, weight := &l.blackout.hush, suspectHush/2
 	if how == stopped {
 		weight = suspectHush
 	}
-	if !l.believesFaintSigns() || !l.canBeMissed(v.index) || weight <= h.missed[v.index] {
+	if !l.believesFaintSigns() || !l.canBeMissed(v.index) || weight <= h.missed[v.index] || l.goneBy(v, how) < h.since {
 		return
 	}
 	if h.missed == nil {
 		h.missed = map[int]int{}
 	}
 	h.weight, h.missed[v.index], l.stale = h.weight+weight-h.missed[v.index], weight, true
+}
+
+// goneBy returns the latest time at which an outage can have begun that explains a loss. The office may learn of that seconds later.
+func (l *Line) goneBy(v *voter, how ending) time.Duration {
+	by := l.Host.Now()
+	if how == stopped {
+		by -= timing.Unacked - v.pace.RoundTrip - timing.Resent
+	}
+	if v.askedFor != 0 && v.spoke <= v.summoned {
+		by = min(by, v.summoned+v.usualLodging()+l.thinLodging(v))
+	}
+	return by
 }
 
 // noteHush enters the interruption that the hush is, if it is one.
@@ -50,17 +64,22 @@ func (l *Line) noteHush() {
 }
 
 // endHush notes that a voter has been heard.
-func (l *Line) endHush() {
+func (l *Line) endHush(v *voter) {
 	l.noteHush()
-	l.blackout.hush = hush{}
+	l.blackout.hush = hush{since: max(l.blackout.hush.since, l.Host.Now()-v.pace.RoundTrip/2)}
 }
 
 // inheritHush goes on with a report that began by the last leader's last voter, and outlasted her.
 func (l *Line) inheritHush(e record.Evening) {
-	goesOn := func(i record.Interruption) bool {
-		return i.Cause == shutting.Reported && !i.From.After(e.LastVoter) && i.To.Sub(e.LastVoter) >= shutOut
+	heardBy := e.LastVoter
+	if heardBy.IsZero() { // a pulse has no voter from before the evening
+		heardBy = l.watchedFrom(l.office.Lanes() &^ l.Box.Closed())
 	}
-	if l.believesFaintSigns() && slices.ContainsFunc(e.Interruptions, goesOn) {
+	at := slices.IndexFunc(e.Interruptions, func(i record.Interruption) bool {
+		return i.Cause == shutting.Reported && !i.From.After(heardBy) && i.To.Sub(heardBy) >= shutOut
+	})
+	if at >= 0 && l.believesFaintSigns() {
 		l.blackout.hush.weight = suspectHush
+		l.evening.spoke = max(l.evening.spoke, min(l.steadyOf(e.Interruptions[at].From), l.Host.Now()))
 	}
 }
