@@ -13,6 +13,7 @@ import (
 	"referendum/internal/node/chain"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeping"
+	"referendum/wire"
 )
 
 // Replica 0 lies, and one of its peers is restored. journal/liar-beside-an-old-disk.md says what would make the marked tests pass.
@@ -75,6 +76,36 @@ func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 	}
 }
 
+// The liar leaves its peers with a longer chain than the one that has counted. One of them then stands, with the liar's vote and waiver.
+func TestLiarCannotGiveAnHonestLeaderAnOrder(t *testing.T) {
+	for _, keepers := range []int{1, 3, 6} {
+		t.Run(fmt.Sprint(keepers, " keepers"), func(t *testing.T) {
+			l := newForger(t, 1, newFederation(keepers, 3))
+			mend := l.sever(l.machines[1:], l.keepers)
+			l.show(l.write(l.hideAnEntry(l.keepers), "in its place", "more"), 1, 2)
+			mend()
+			start(l.keepers...)
+			l.followWithWaivers(15 * time.Second)
+		})
+	}
+}
+
+// followWithWaivers lets the liar's real process vote and follow again. Meanwhile the liar keeps telling both peers that it has an order.
+func (l *forger) followWithWaivers(d time.Duration) {
+	l.Drop = nil
+	cutPower(l.machines[0])
+	start(l.machines[0])
+	for range d / answerTime {
+		waiver := keeping.SignWaiver(l.signer, l.term)
+		for _, to := range l.machines[1:] {
+			body := slices.Concat(l.headers[to.ID.Replica], wire.AppendU64(nil, l.term), waiver.Signature[:])
+			body[1] = kindWaiver
+			l.deliver(to, host.KindReplica, body)
+		}
+		l.Run(answerTime)
+	}
+}
+
 func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
@@ -102,10 +133,9 @@ func TestLostWaiverStallsNoOrder(t *testing.T) {
 	g.await("the commit", 2*time.Second, func() bool { return g.isCommitted("b") })
 }
 
-func isWaiver(e world.Event) bool {
-	const kindWaiver = 14
-	return e.Message == host.KindReplica && e.Body[1] == kindWaiver
-}
+const kindWaiver = 14
+
+func isWaiver(e world.Event) bool { return e.Message == host.KindReplica && e.Body[1] == kindWaiver }
 
 // Either half of the four that are left would let a liar fork the log, so only the half with the parent will do.
 func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) {
@@ -167,8 +197,9 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 		l := newForger(t, seed, federations[seed%3])
 		l.liarHidesEntries = true
 		l.turn()
+		mend := func() {}
 		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
-			l.sever(l.machines[1:], l.keepers)
+			mend = l.sever(l.machines[1:], l.keepers)
 		}
 		for n := range 5 {
 			restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
@@ -179,6 +210,8 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 			l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
 			l.lieBehind(end, fmt.Sprint("other ", n), world.Pick(l.World, peers))
 		}
+		mend()
+		l.followWithWaivers(4 * time.Second)
 	})
 }
 

@@ -47,6 +47,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a term needs no mandate", "../keeping/log.go", "Version < provenVersion", "Version != 0", "TestLyingLeaderForksNothing"},
 	{"a light certificate needs no reports", "../keeping/certificate.go", "if !j.ChecksKeepers() ||", "if true ||", "TestLiarCannotPretend"},
 	{"a leader gives its own waiver", "../keeping/waiver.go", " && w.Replica != leader", "", "TestLiarCannotPretend"},
+	{"a leader takes a peer's word for an order", "waiver.go", "r.orders.offices == 0 || r.waivers", "r.waivers", "TestLiarCannotGiveAnHonestLeader"},
 	{"a unanimous mandate needs no reports", "../keeping/mandate.go", "(m.Waiver == nil || !isUnanimous)", "!isUnanimous", "TestLiarCannotPretend"},
 	{"a vote is not checked", "../keeping/mandate.go", "m.Leader); err != nil", "m.Leader); err != nil && false", "TestLyingLeaderForksNothing"},
 	{"a mandate need not cover its voters", "../keeping/mandate.go", "case log.Covers(v.End):", "case true:", "TestLyingLeaderForksNothing"},

@@ -50,8 +50,9 @@ func (r *Replica) receiveWaiver(from int, in *wire.Reader) error {
 }
 
 // waiver returns a peer's for the term in which this replica stands or leads, or nil.
+// That peer may be the liar, so its word counts only if this replica has an order too.
 func (r *Replica) waiver() *keeping.SignedAck {
-	if r.waivers.gotFor != r.consent.term {
+	if r.orders.offices == 0 || r.waivers.gotFor != r.consent.term {
 		return nil
 	}
 	return new(r.waivers.got)
