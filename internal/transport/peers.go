@@ -58,7 +58,6 @@ type Peers struct {
 	slowFor atomic.Int32 // pulses, for which the line counts as slow
 
 	sounding atomic.Bool
-	queue    atomic.Int64 // as last told to the receiver
 
 	mu    sync.Mutex
 	links map[route]*link

@@ -1,11 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/timing"
 )
 
@@ -39,28 +39,29 @@ func (p *Peers) watchQueue() {
 		p.sounding.Store(true)
 		p.spawn(func() {
 			defer p.sounding.Store(false)
-			followQueue(p.ctx, p.sound, func(queue time.Duration) {
-				p.queue.Store(int64(queue))
-				p.receiver.Queued(queue)
-			})
+			followQueue(p.ctx, p.sound, p.receiver.Queued)
 		})
 	}
 }
 
-// followQueue takes soundings until one finds no queue, and reports each change. It reports the shorter
-// of the last two, so that a burst, a lost packet or a short outage does not pass for a queue.
-func followQueue(ctx context.Context, sound func() time.Duration, report func(time.Duration)) {
+// followQueue takes soundings until one finds no queue, and reports each change. It reports the shorter of the
+// last two, so that a burst or a lost packet does not pass for a queue. But one that outlasts the gap between
+// soundings counts while it is still out, since all that follows from it must cross the same growing queue.
+func followQueue(ctx context.Context, sound func(atLeast func(time.Duration)) time.Duration, report func(time.Duration)) {
 	last, reported := timing.ShortQueue, time.Duration(0) // the first finding already keeps the lead from coming here
-	for {
-		next := time.After(timing.SoundingGap)
-		found := sound()
-		if found < timing.ShortQueue {
-			found = 0
-		}
-		if queue := min(last, found); queue != reported {
+	set := func(queue time.Duration) {
+		if queue != reported {
 			reported = queue
 			report(queue)
 		}
+	}
+	for {
+		next := time.After(timing.SoundingGap)
+		found := sound(func(out time.Duration) { set(max(reported, out.Truncate(timing.SoundingGap))) })
+		if found < timing.ShortQueue {
+			found = 0
+		}
+		set(max(min(last, found), found.Truncate(timing.SoundingGap)))
 		if last = found; found == 0 {
 			return
 		}
@@ -80,42 +81,56 @@ type plumb struct {
 
 func (p plumb) hasEnded() bool { return p.conn.cause.Load() != nil }
 
-// sound returns how long packets wait on this machine's link. It is zero if that cannot be told.
-func (p *Peers) sound() time.Duration {
-	var plumbs []plumb
-	asked, began := map[federation.ReplicaID]bool{}, time.Now()
-	for _, c := range p.conns() { // their order is random
-		if peer := c.link.peer; !c.link.bulk && !asked[peer] && len(plumbs) < mostSounded {
-			asked[peer], plumbs = true, append(plumbs, plumb{c, pathOf(c.tls.NetConn())})
-			c.sign()
+// plumb sends a sign to each of some peers. Those of the same office come first, since an office
+// that is cut off from the others has no queue. The rest are drawn at random.
+func (p *Peers) plumb() (plumbs []plumb) {
+	conns := p.conns()
+	for _, inside := range []bool{true, false} {
+		for _, c := range conns {
+			isAsked := slices.ContainsFunc(plumbs, func(other plumb) bool { return other.conn.link == c.link })
+			if c.timed == inside && !c.link.bulk && !isAsked && len(plumbs) < mostSounded {
+				plumbs = append(plumbs, plumb{c, pathOf(c.tls.NetConn())})
+				c.sign()
+			}
 		}
 	}
+	return plumbs
+}
+
+// sound returns how long packets wait on this machine's link, or zero if that cannot be told.
+// Meanwhile it says again and again how long they wait at least.
+func (p *Peers) sound(atLeast func(time.Duration)) time.Duration {
+	began, plumbs := time.Now(), p.plumb()
 	if len(plumbs) < fewestSounded {
 		return 0
 	}
+	// Without a queue, the nearest peers would be the first to acknowledge.
+	slices.SortFunc(plumbs, func(a, b plumb) int { return cmp.Compare(a.before.shortestTrip, b.before.shortestTrip) })
 	needed := 1 + len(plumbs)/twoNeeded
+	distance := plumbs[needed-1].before.shortestTrip
 	poll := time.NewTicker(soundingPoll)
 	defer poll.Stop()
 	for time.Since(began) < timing.SlowLinkPatience*timing.LinkPulse {
 		// A process that is held up looks late, so only the time until which the bytes were seen to be out counts.
-		stillOut := time.Since(began)
+		stillOut := max(time.Since(began)-distance, 0)
 		select {
 		case <-p.ctx.Done():
 			return 0
 		case <-poll.C:
 		}
 		if plumbs = slices.DeleteFunc(plumbs, plumb.hasEnded); len(plumbs) < needed {
-			return 0
+			return stillOut
 		}
-		arrived, distance := 0, time.Duration(0)
+		arrived := 0
 		for _, each := range plumbs {
 			if pathOf(each.conn.tls.NetConn()).acknowledged > each.before.written+1 { // the kernel may count the dial as a byte
-				arrived, distance = arrived+1, max(distance, each.before.shortestTrip)
+				arrived++
 			}
 		}
 		if arrived >= needed {
-			return max(stillOut-distance, 0)
+			return stillOut
 		}
+		atLeast(stillOut)
 	}
 	return 0 // the link is down, which is no queue
 }

@@ -47,8 +47,9 @@ func TestASoundingFindsAWaitThatAllButOnePeerShare(t *testing.T) {
 	for _, other := range others[1:] {
 		time.AfterFunc(2*wait, holdUp(other))
 	}
-	if found := a.sound(); found < wait {
-		t.Errorf("it found %v", found)
+	var early time.Duration
+	if found := a.sound(func(out time.Duration) { early = out }); min(found, early) < wait {
+		t.Errorf("it found %v, and had said %v before that", found, early)
 	}
 }
 
@@ -58,20 +59,22 @@ func TestASoundingDoesNotWaitForSlowPeers(t *testing.T) {
 		defer holdUp(other)()
 	}
 	began := time.Now()
-	if a.sound(); time.Since(began) >= timing.SlowLinkPatience*timing.LinkPulse {
+	if a.sound(func(time.Duration) {}); time.Since(began) >= timing.SlowLinkPatience*timing.LinkPulse {
 		t.Error("it waited to the end")
 	}
 }
 
 func TestOnlyAQueueThatStandsIsReportedAndSoIsItsEnd(t *testing.T) {
-	const s = time.Second
+	const short, gap = timing.ShortQueue, timing.SoundingGap
 	for _, c := range []struct{ found, want []time.Duration }{
-		{[]time.Duration{3 * s, timing.ShortQueue / 2}, []time.Duration{timing.ShortQueue, 0}},
-		{[]time.Duration{s, 3 * s, 2 * s, 0}, []time.Duration{timing.ShortQueue, s, 2 * s, 0}},
+		{[]time.Duration{3 * short, short / 2}, []time.Duration{short, 0}},
+		{[]time.Duration{2 * short, 3 * short, 3 * short, 0}, []time.Duration{short, 2 * short, 3 * short, 0}},
+		{[]time.Duration{4 * gap, 0}, []time.Duration{2 * gap, 4 * gap, 0}},
 	} {
 		var reported []time.Duration
-		followQueue(t.Context(), func() (next time.Duration) {
+		followQueue(t.Context(), func(atLeast func(time.Duration)) (next time.Duration) {
 			next, c.found = c.found[0], c.found[1:]
+			atLeast(next / 2)
 			return next
 		}, func(queue time.Duration) { reported = append(reported, queue) })
 		if !slices.Equal(reported, c.want) {

@@ -94,7 +94,7 @@ func (r *Replica) considerHandover() bool {
 		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.Index
 		if h.lacks == 0 && !lacksRoom || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
 			p.betterFor = 0
-		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
+		} else if p.betterFor++; (p.betterFor >= timing.HandoverBeats || lacksRoom) && successor == NoLeader {
 			successor = i
 		}
 	}
