@@ -111,16 +111,16 @@ func (c *peerConn) pulse() {
 	if c.long != nil && c.link.peers.slowFor.Load() > 0 {
 		patience = timing.SlowLinkPatience
 	}
-	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience && c.isOverdue(n-patience) {
+	if n := c.expected.Load(); n > 0 && c.expected.CompareAndSwap(n, n+1) && n >= patience && n >= patience+furtherPatience(pathOf(c.tls.NetConn()).roundTrip) {
 		c.fail(errSilent)
 	} else if !c.wrote.Swap(false) && c.owes.Load() {
 		c.sign()
 	}
 }
 
-// isOverdue reports whether the connection's round trip is too short to explain some pulses of silence beyond the usual patience.
-func (c *peerConn) isOverdue(beyond int32) bool {
-	return beyond >= min(int32(timing.LinkTrips*pathOf(c.tls.NetConn()).roundTrip/timing.LinkPulse), timing.SlowLinkPatience)
+// furtherPatience returns the pulses of silence that a connection's round trip explains.
+func furtherPatience(roundTrip time.Duration) int32 {
+	return int32(min(timing.LinkTrips*roundTrip/timing.LinkPulse, timing.SlowLinkPatience))
 }
 
 // sign sends a message of kind zero, which asks for no answer.

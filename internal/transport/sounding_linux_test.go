@@ -114,3 +114,11 @@ func TestTheKernelTakesLittleMoreThanItCanSendWithinAnOffice(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkWithALongRoundTripHasLongerToAnswer(t *testing.T) {
+	for trip, want := range map[time.Duration]int32{0: 0, 2 * time.Second: 2 * timing.LinkTrips, time.Hour: timing.SlowLinkPatience} {
+		if got := furtherPatience(trip); got != want {
+			t.Errorf("a round trip of %v earns %d pulses, want %d", trip, got, want)
+		}
+	}
+}

@@ -18,7 +18,8 @@ const (
 	windowBytes = 4 << 20 // sent to a keeper and not acknowledged
 	// pollAfter is how long a keeper's copy may stand still before it is asked whether something was lost.
 	pollAfter = timing.Heartbeat / 2
-	// While the leader's line is busy, polls are busyPollGap apart, and a piece counts as large from busySmallBytes.
+	// While the leader's line is busy or the keeper's has a queue, polls are busyPollGap apart.
+	// On a busy line a piece counts as large from busySmallBytes.
 	busyPollGap    = timing.BusyLine / 2
 	busySmallBytes = 2 << 10
 )
@@ -322,7 +323,7 @@ func (f *Feeder) Poll(behind func(keeper int, goal Goal) bool, lineIsBusy bool) 
 			continue
 		}
 		now, isOverdue := f.host.Now(), !lineIsBusy || f.hasCompanion(l, (*line).isIdle)
-		if now-l.movedAt < pollAfter || !isOverdue && now-l.polledAt < busyPollGap {
+		if now-l.movedAt < pollAfter || (!isOverdue || l.queued) && now-l.polledAt < busyPollGap {
 			continue
 		}
 		l.polledAt = now

@@ -137,3 +137,23 @@ func TestKeeperBehindAQueueGetsCopiesOnlyWhenItIsNeededOrHasRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestKeeperBehindAQueueIsNotAskedAgainAtEveryHeartbeat(t *testing.T) {
+	const span = 4 * timing.RetimeQueue
+	g := newGroupIn(t, 1, newFederation(1, 3))
+	g.settle()
+	slow, sent := g.keepers[2], 0
+	putBehindAQueue(slow, time.Second)
+	g.commit("a")
+	g.Run(timing.KeeperLag + 2*time.Second)
+	slow.Lag = span
+	g.commit("b")
+	g.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer == slow.ID && e.Machine.Office == g.office {
+			sent++
+		}
+	})
+	if g.Run(span); sent > 4*int(span/timing.RetimeQueue) {
+		t.Errorf("it was sent %d messages in %v", sent, span)
+	}
+}
