@@ -228,10 +228,10 @@ func (o *outside) Call() (cut door.Trouble, silent time.Duration) {
 
 // isDue reports whether a neighbour needs a call. It gets one in each timing.Pulse, without a wait for the answer, so that a
 // long round trip makes no silence. But while all is well and answers are quick, any message stands in for the next call.
-// A town that saves entries so never calls the keepers that take them.
+// Only a call shows that answers are quick, so some neighbour must have answered one lately.
 func (o *outside) isDue(n *neighbour) bool {
 	now := o.host.Now()
-	isCalm := o.since == 0 && n.broke == 0 && o.roundTrip < timing.Tick
+	isCalm := o.since == 0 && n.broke == 0 && o.roundTrip < timing.Tick && now-o.timed < timing.Unheard
 	return now-n.called >= timing.Pulse && (!isCalm || now-n.heard >= timing.Pulse)
 }
 
