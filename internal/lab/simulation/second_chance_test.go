@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -156,6 +157,12 @@ func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64) (saved int) {
 	for _, v := range voters[:11] {
 		v.RoundTrip = slowLine
 	}
+	inTime := map[int]bool{} // the voters whose ballots reached a door by the hard stop
+	s.Tap(func(e world.Event) {
+		if framed(world.FrameIn, protocol.KindLodgements)(e) && s.Now() <= hardStop {
+			inTime[e.Address] = true
+		}
+	})
 	s.Pass(townLastCall - 4*time.Second)
 	for _, m := range s.Offices[leaf] {
 		s.After(hardStop-4*time.Second-s.Now(), m.Pause())
@@ -169,7 +176,9 @@ func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64) (saved int) {
 	}
 	for _, v := range voters {
 		if v.Results[0].State == voter.Saved {
-			saved++
+			if saved++; !inTime[v.Number] {
+				t.Errorf("seed %d: voter %d is saved, and came after the hard stop", seed, v.Number)
+			}
 		} else if code := refusalOf(v); code != protocol.HardStop && (code != protocol.Stranded || len(v.Cast) == 0) {
 			t.Errorf("seed %d: voter %d ended with %+v", seed, v.Number, v.Results)
 		}
