@@ -65,8 +65,8 @@ So a village costs about a quarter less. **The slice's gain in CPU is within the
 
 ## What it costs
 
-**A village replaces a silent leader later, if that has no voter.** It used to be brisk for 3 s after every entry, which at one voter in three seconds is two thirds of the time. Its followers then waited 0.4 s, and otherwise 1.5 s.
-Now they wait 1.5 s once the last voter has left, if entries usually come 1.5 s apart or more. A voter who arrives just after the fault can so lose up to 1.1 s, part of which she spends at the silent door anyway. Nothing changes for a voter who is there, or in a busier office. Those of `silence.json` have 100 voters a second each.
+**A village replaced a silent leader later, so those two changes were [taken out again](#the-check).** The figures above for a village include them.
+A leader is brisk for 3 s after every entry, and its followers then wait 0.4 s for it, and otherwise 1.5 s. The changes ended that with the last voter, if entries usually came 1.5 s apart or more. We had expected a voter who arrives just after the fault to spend much of that time at the silent door anyway.
 
 **A shorter outage can pass for a silence.** A neighbour was called each second, and is now called once it has been unheard for a second. So its signs of life may be 2 s apart, and an outage of 1 s can make up the 3 s. That was possible before too, but only when the leader's turns fell badly. It can only put a close off. While a round trip takes 0.2 s or more, a link is broken or a silence is being judged, the calls go as before.
 
@@ -91,3 +91,25 @@ The gains are computed from the counts.
 | A pulse that rides with the next entry | 4 messages and 3 syncs a second in a town, in its last minute | Not tried |
 
 A village's voter still takes about 40 calls, 31 heartbeats and other messages of Raft, and 22 to and from keepers. The aim of 15 ms is not in reach of these changes.
+
+## The check
+
+A model that had not written these changes read them, and aimed at them in the simulator.
+
+**A village's voters felt the slower failover.** Voters came at random, and the leader was paused after a minute. The table has the time to a receipt for one more voter, who came within half a second of that. Each row is of the same 150 seeds.
+
+| Build | One voter in 3 s: mean, median | One in 10 s |
+| --- | --- | --- |
+| 0.10.0 | 1.35 s, 1.11 s | 1.66 s, 1.78 s |
+| Idle between voters | 1.75 s, 1.77 s | 1.82 s, 1.83 s |
+| Without those two changes | 1.33 s, 1.08 s | 1.64 s, 1.76 s |
+
+No gain in CPU may slow a failover that a voter feels, so they are now [a patch](idle-between-voters.patch). By the table of each change, that gives back about 27 of a village's 112 messages, and 56 of its 258 packets. The CPU was not measured again.
+`TestAVillageReplacesALeaderThatFallsSilentBetweenVoters` guards it.
+
+**A busy town never timed its neighbours.** Only the answer to a call gives the round trip, and a town that heard all its neighbours each second called none. It then took far relays for near ones, and could start its last run too late for the hard stop.
+Messages now stand in for calls only while some call has been answered in the last 3 s (`TestNeighboursThatKeepTalkingAreStillTimed`). A cut is seen as before, since that goes by when a neighbour was last heard.
+
+**The old test of the hard stop was wrong.** Release 0.10.0 fails it with 11 of 12 seeds, and passes only with the one that it had. The new one now also demands that each saved ballot had reached a door by the hard stop.
+
+One false report is found in every place among up to 18 (`TestOneFalseReportIsFoundAmongAnyNumber`). Reading found no fault in the shared notes, the dropped appends, the timers or the remembered clocks.

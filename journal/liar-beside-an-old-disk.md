@@ -96,3 +96,17 @@ Each pair of runs above does look alike. That shows a limit only if the honest r
 | Manifest 5 | **Open.** With one or three keepers, followers could demand reports from some entry on. Nobody has tried that |
 
 None of these fixes was built, and the two for four keepers were only thought through. The marked tests of the two limits are gone, since they could never pass.
+
+## The check
+
+A model that had not written the change read the proof against the code, and found one fork. It took no order, and worked with one, three and six keepers.
+
+1. The liar saves an entry with replica 2 and the keepers, and replica 2 is restored.
+2. It gives both followers a longer chain without that entry, and stops leading.
+3. Replica 1 stands. The liar votes for it, and sends it a waiver.
+
+That waiver is not the leader's own, so the unanimous mandate needed no reports, and the longer chain replaced the saved entry. The proof had taken for granted that the liar is the leader, and so had every test.
+A leader now uses a waiver only if it has an order itself, which the manual already demanded (`TestLiarCannotGiveAnHonestLeaderAnOrder`). The storm ends with such a liar, and without the fix it forks in one of its first 100 seeds.
+
+We found no way for a liar to write a mandate in an honest leader's name that lacks a saved entry. The votes for that leader become known only in its own mandate, and its own vote then covers all that has counted.
+No liar was run as a real process.

@@ -129,9 +129,10 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | not yet |
 | `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | not yet |
 | `TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor`; `TestWhatAVoterCosts`; `TestTheBookOfABusyDoorStaysSmall`; the planted bug `a leader that logs no waiters` | One entry for a lone voter, in place of two; lower limits; records of 149 bytes; the lines as they now read | A join is no entry | not yet |
-| `replica.TestKeeperOnAThinLineHoldsUpNoEntry`; the case of two keepers in `TestKeeperThatHasLaggedCountsWhenAnotherFails` | `TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder`, with the same rate after the order; the same case, which no longer waits for its large entry first | Both demanded that an entry count at one keeper while the other only lags, which [can lose ballots](last-keeper.md) | not yet |
-| The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | not yet |
-| `simulation.TestSlowVotersCannotPutOffTheHardStop` | The same with twelve seeds. Each must seal by the hard stop and mark it. A voter is refused as before, or saved with a whole floor, and some seed must save nobody | It rested on its seed. On unchanged code it failed with 9 of 16 seeds, in which a slow voter lodged in time, and [fewer messages](fewer-events.md) made its own seed one of those | not yet |
+| `replica.TestKeeperOnAThinLineHoldsUpNoEntry`; the case of two keepers in `TestKeeperThatHasLaggedCountsWhenAnotherFails` | `TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder`, with the same rate after the order; the same case, which no longer waits for its large entry first | Both demanded that an entry count at one keeper while the other only lags, which [can lose ballots](last-keeper.md) | a model that had not written the change |
+| The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | a model that had not written the change |
+| `simulation.TestSlowVotersCannotPutOffTheHardStop` | The same with twelve seeds. Each must seal by the hard stop and mark it. A voter is refused as before, or saved with a whole floor, and some seed must save nobody | It rested on its seed. On unchanged code it failed with 9 of 16 seeds, in which a slow voter lodged in time, and [fewer messages](fewer-events.md) made its own seed one of those | a model that had not written the change, which added that no ballot may be saved that came after the hard stop |
+| `TestWhatAVoterCosts`, for the two villages | Limits of 92 and 244 messages, in place of 84 and 236 | A speed change that [slowed a failover](fewer-events.md#the-check) was taken out. The first was 95 before it | not yet |
 | `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | not yet |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
 | The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | not yet |

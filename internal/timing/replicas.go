@@ -18,8 +18,6 @@ const (
 	// needs no answer. See [BriskSilence].
 	BriskBeat = 125 * time.Millisecond
 	BriskFor  = 3 * time.Second
-	// Entries that usually come SparseGap apart or more are sparse. A leader is then idle, and not brisk, whenever it has no voter.
-	SparseGap = BriskFor / 2
 	// LeastBriskSilence lets two such signs in a row be lost, and the third come a little late.
 	LeastBriskSilence = 3*BriskBeat + BriskBeat/5
 	// LatenessHalves is how soon a follower forgets half of how late such a sign once came.

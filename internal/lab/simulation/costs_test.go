@@ -9,6 +9,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/timing"
 )
 
 // An office's cost is mostly the number of its events. This counts them over all machines, on a calm day.
@@ -24,9 +25,9 @@ func TestWhatAVoterCosts(t *testing.T) {
 		keepers                  int
 		entries, syncs, messages float64 // the most for one voter
 	}{
-		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 84},
+		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 11, 92},
 		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.4, 4.1},
-		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 19.5, 236},
+		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 19.5, 244},
 		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.2, 2.9, 11.6},
 	} {
 		t.Run(each.name, func(t *testing.T) {
@@ -63,6 +64,22 @@ func TestWhatAVoterCosts(t *testing.T) {
 			expect("messages", messages, each.messages)
 			expectSaved(t, s, voters)
 		})
+	}
+}
+
+// A village's leader falls silent a second after a voter has left. The next may come at any moment, so the followers must be as quick as in a town.
+func TestAVillageReplacesALeaderThatFallsSilentBetweenVoters(t *testing.T) {
+	t.Parallel()
+	const gap, voters = 3 * sec, 10
+	s := newTown(t, 1, 200, 10*time.Minute)
+	for i := range time.Duration(voters) {
+		arriving(s, (i+1)*gap, 60*time.Millisecond).LeavesHeld = true
+	}
+	s.Pass(voters*gap + 1500*time.Millisecond)
+	silent := s.Leader(leaf)
+	silent.Pause()
+	if s.Pass(timing.LeastBriskSilence + timing.Tick); s.Leader(leaf) == nil || s.Leader(leaf) == silent {
+		t.Error("it has no new leader yet")
 	}
 }
 

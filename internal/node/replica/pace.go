@@ -10,11 +10,9 @@ import (
 
 // A pace is how often a leader shows that it lives. An office with voters cannot wait
 // long for a silent leader, and one without cannot afford to wake often. So a leader is
-// brisk while entries come, and each of its messages says whether it is. Where they
-// are sparse, as in a village, it is idle again as soon as the last voter has left.
+// brisk while entries come, and each of its messages says whether it is.
 type pace struct {
 	proposedAt time.Duration // the last entry, or the start of the term
-	usualGap   time.Duration // between the last few entries
 	brisk      bool
 	tickAt     time.Duration // when Raft's next heartbeat is due
 
@@ -74,9 +72,8 @@ func (r *Replica) startPace() {
 
 // quicken notes a proposal that somebody waits for.
 func (r *Replica) quicken() {
-	p, now := &r.pace, r.host.Now()
-	p.usualGap += (min(now-p.proposedAt, timing.BriskFor) - p.usualGap) / 4
-	if p.proposedAt = now; !p.brisk {
+	p := &r.pace
+	if p.proposedAt = r.host.Now(); !p.brisk {
 		p.brisk = true
 		r.setAlarm(min(timing.BriskBeat, p.tickAt-p.proposedAt), r.wake)
 	}
@@ -85,7 +82,7 @@ func (r *Replica) quicken() {
 // beat sends a leader's heartbeat or sign of life. The last of those says that no more will come.
 func (r *Replica) beat() {
 	p, now := &r.pace, r.host.Now()
-	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor && !r.isBetweenVoters()
+	p.brisk = p.brisk && now-p.proposedAt < timing.BriskFor
 	switch {
 	case now+timing.BriskBeat/2 < p.tickAt:
 		r.sendAll(kindBeat)
@@ -103,7 +100,7 @@ func (r *Replica) beat() {
 
 func (r *Replica) heartbeat() {
 	p, now := &r.pace, r.host.Now()
-	if p.tickAt = now + timing.Heartbeat; now-p.proposedAt >= timing.IdleAfter || r.isBetweenVoters() {
+	if p.tickAt = now + timing.Heartbeat; now-p.proposedAt >= timing.IdleAfter {
 		p.tickAt = now + timing.IdleHeartbeat
 	}
 	r.election.beatEarly = false
@@ -117,12 +114,6 @@ func (r *Replica) heartbeat() {
 	} else {
 		r.callKeepers(timing.IdleKeepers)
 	}
-}
-
-// isBetweenVoters reports whether entries are sparse, the last has counted, and nobody is waiting for this leader.
-func (r *Replica) isBetweenVoters() bool {
-	hasCounted := r.consent.keptIndex >= r.panel.told.Index && r.firstAwaited() > r.log.History().Last().Index
-	return r.pace.usualGap >= timing.SparseGap && hasCounted && r.awaited != nil && !r.awaited()
 }
 
 func (r *Replica) isBrisk() bool { return r.pace.brisk && r.election.role.state == raft.StateLeader }
