@@ -72,8 +72,8 @@ func TestAVillageReplacesALeaderThatFallsSilentBetweenVoters(t *testing.T) {
 	t.Parallel()
 	const gap, voters = 3 * sec, 10
 	s := newTown(t, 1, 200, 10*time.Minute)
-	for i := range time.Duration(voters) {
-		arriving(s, (i+1)*gap, 60*time.Millisecond).LeavesHeld = true
+	for at := gap; at <= voters*gap; at += gap {
+		arriving(s, at, 60*time.Millisecond).LeavesHeld = true
 	}
 	s.Pass(voters*gap + 1500*time.Millisecond)
 	silent := s.Leader(leaf)
