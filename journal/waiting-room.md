@@ -75,6 +75,12 @@ All are of `narrow-surge-3`. Each row is the one above with the changes that it 
 
 Seats follow the best rate because of a run with a city's three replicas on one core, and voters who all used the command. There one restarted door opened the room by its own word, at an office that was serving 700 a second. The leader then called as many as it had just served, which fell to 160.
 
+### Where the processors are the limit
+
+One pair of runs had a city's three replicas on a core with three busy loops, and 780 voters a second for 8 s. With the gate alone there was no backlog, and the p99 of the wait was 11 s. **With the room it was 25 s, at 219 voters a second.** That run's simulated voters lagged by 2.7 s before the room opened, so the two do not compare well. But its seats stayed at 300 while voters waited in line, since they followed one quick batch.
+
+Seats now follow the usual stay, and limit the runs only while the leader's links show that they are full. In the simulator, the waits after a moment of strain then end at 16 s in place of 23 s. **That change has not been rehearsed, and all rehearsals here are from before it.**
+
 ### The page's weight
 
 The room added about 6 kB to the page in parts. The scripts now lose their indentation too, and the runtime's unexported functions keep only the start of their names. That is all that the runtime looks at, and a trace leaves them out. The second gained 4.8 kB.

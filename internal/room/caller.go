@@ -16,7 +16,7 @@ const (
 	// way is how long a voter takes from being called to her join.
 	way = 1500 * time.Millisecond
 	// The office has seats for those whom it serves in a stay, and for leastSeats batches in any case.
-	// A stay is half as long again as the quickest batch's of late, and leastStay at least. That quickest one is forgotten over stayMemory.
+	// A stay is half as long again as the usual one, or as the quickest of late while the links are the limit, and leastStay at least. That quickest one is forgotten over stayMemory.
 	leastStay, stayMemory = time.Second, 2 * time.Minute
 	leastSeats            = 2
 	// Free seats are filled within mendIn stays.
@@ -30,7 +30,7 @@ const (
 	// The pace is at most quickening times what it has lately been, and leastStep more. Turns that
 	// nobody answers may have been served already, and a crowd may stand just behind them.
 	quickening, leastStep = 2, 0.1
-	// It calls at most daring times as many as the office is known to serve. A link that is overrun serves far fewer.
+	// While the links are the limit, it calls at most daring times as many as the office is known to serve.
 	daring = 1.15
 	// longestPause is how long it waits for strained doors. Strain may have another cause, such as a flood,
 	// so it must then call for twice as long as it has paused.
@@ -48,6 +48,7 @@ type Sight struct {
 	Now      time.Time
 	InHand   int  // voters who wait for a run or a docket, or are in one
 	Strained bool // a door is holding voters back, for want of packets or processors
+	Narrow   bool // the leader's links show that they are full
 }
 
 // A Caller decides how far a leader calls the turns. It has no clock or socket.
@@ -73,6 +74,8 @@ type Caller struct {
 	served, joined, called float64       // a second, of late; called is in seconds of turns whose voters should have come
 	best                   float64       // the most that served has lately been
 	stayed                 time.Duration // those leavers, together
+	usual                  time.Duration // the stay of the last few batches
+	narrowAt               time.Time
 	quickest               time.Duration
 	arrivals, arriving     float64   // voters in or out of turn, since the last tick and in the last second
 	surge                  float64   // the most that arrived in a second, about when it began or went back
@@ -108,7 +111,16 @@ func (c *Caller) Published(at time.Time) {
 	}
 }
 
-func (c *Caller) stay() time.Duration { return max(leastStay, 3*c.quickest/2) }
+// IsNarrow reports whether the links have lately been the limit. Only those serve fewer for being overrun. Otherwise the
+// seats grow with the stay until the doors hold voters back, since too few seats could never show what the office can do.
+func (c *Caller) IsNarrow() bool { return c.now.Sub(c.narrowAt) < linger }
+
+func (c *Caller) stay() time.Duration {
+	if c.IsNarrow() {
+		return max(leastStay, 3*c.quickest/2)
+	}
+	return min(max(leastStay, 3*c.usual/2), timing.StepLimit)
+}
 
 // Quickest returns the stay from which the seats follow, or zero if no batch has been served.
 func (c *Caller) Quickest() time.Duration { return c.quickest }
@@ -179,7 +191,8 @@ func (c *Caller) measure(now time.Time) {
 	c.quickest = min(time.Duration(float64(c.quickest)*(1+span/stayMemory.Seconds())), timing.StepLimit)
 	if 2*c.leavers >= c.Batch { // a few may have lodged, or been left out
 		mean := c.stayed / time.Duration(c.leavers)
-		c.quickest = min(cmp.Or(c.quickest, mean), mean)
+		c.usual = (3*cmp.Or(c.usual, mean) + mean) / 4
+		c.quickest = min(cmp.Or(c.quickest, c.usual), c.usual)
 	}
 	c.now, c.leavers, c.stayed = now, 0, 0
 }
@@ -196,7 +209,9 @@ func (c *Caller) isFull(seen Sight) bool {
 
 // Call takes in a tick, and returns the sheet to publish, if there is one. The function gives a sheet's life, from the last turn that it calls.
 func (c *Caller) Call(seen Sight, life func(called time.Time) time.Duration) (protocol.Sheet, bool) {
-	c.measure(seen.Now)
+	if c.measure(seen.Now); seen.Narrow {
+		c.narrowAt = seen.Now
+	}
 	now, everyone, full := c.now, c.now.Add(protocol.TurnSpread), c.isFull(seen)
 	if now.Sub(c.out.At) >= c.out.Life || now.Sub(c.heldAt) > linger && !full {
 		c.out = protocol.Sheet{}
@@ -252,7 +267,14 @@ func (c *Caller) wanted(seen Sight) float64 {
 	// Half a batch more waits in the line, so that no seat stays empty while the next voters are on their way.
 	free := c.Seats() + float64(c.Batch/2-seen.InHand)
 	// Few may have been served only because few were called, so it goes half by what the office has shown that it can do.
-	return min(max((c.served+c.Rate())/2+free/(mendIn*c.stay().Seconds()), 0), daring*c.Rate())
+	wanted := max((c.served+c.Rate())/2+free/(mendIn*c.stay().Seconds()), 0)
+	if c.IsNarrow() {
+		return min(wanted, daring*c.Rate())
+	}
+	if !seen.Strained && free > 0 {
+		return quickening * wanted
+	}
+	return wanted
 }
 
 // paceFor returns the pace that would bring some voters a second.

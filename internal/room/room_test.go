@@ -50,7 +50,7 @@ func (m model) play() (inHand []int, sheets []protocol.Sheet) {
 			c.Served(min(now.Sub(seated[0]), time.Second))
 			seated = seated[1:]
 		}
-		if sheet, full := c.Call(Sight{now, len(seated), len(seated) > 4*capacity}, func(time.Time) time.Duration { return 30 * time.Second }); full {
+		if sheet, full := c.Call(Sight{now, len(seated), len(seated) > 4*capacity, true}, func(time.Time) time.Duration { return 30 * time.Second }); full {
 			if sheets = append(sheets, sheet); m.billboard == nil || m.billboard(now.Sub(start)) {
 				c.Published(sheet.At)
 				out = sheet
@@ -82,7 +82,7 @@ func TestAnOfficeWithoutABillboardActsAsIfItHadNoRoom(t *testing.T) {
 	c, now := Caller{Batch: 100}, federationtest.Opens
 	for range 100 {
 		now = now.Add(Tick)
-		if _, full := c.Call(Sight{now, 1000, true}, func(time.Time) time.Duration { return time.Minute }); !full {
+		if _, full := c.Call(Sight{now, 1000, true, true}, func(time.Time) time.Duration { return time.Minute }); !full {
 			t.Fatal("it has stopped trying the billboard")
 		}
 		if c.IsCalling() || !c.Admit(now, now.Add(protocol.TurnSpread)) {
@@ -141,7 +141,7 @@ func TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost(t *testing.T) {
 	c, now, paused := Caller{Batch: 100}, federationtest.Opens, 0
 	for tick := range ticks {
 		now = now.Add(Tick)
-		sheet, _ := c.Call(Sight{now, 150, tick%20 != 19}, func(time.Time) time.Duration { return time.Minute })
+		sheet, _ := c.Call(Sight{now, 150, tick%20 != 19, true}, func(time.Time) time.Duration { return time.Minute })
 		if c.Published(sheet.At); sheet.Pace == 0 {
 			paused++
 		}

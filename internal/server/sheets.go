@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -39,6 +40,8 @@ func (t *turns) Room() host.Room { return t.room }
 func (w *waitingRoom) gate() *gate.Gate { return w.turns.admission.Gate }
 
 func (w *waitingRoom) Strained() bool { return w.gate() != nil && w.gate().Strained() }
+
+func (w *waitingRoom) Narrow() bool { return w.gate() != nil && w.gate().Window() < math.MaxInt32 }
 
 func (w *waitingRoom) Expect(seats, rate int) {
 	if w.gate() != nil {

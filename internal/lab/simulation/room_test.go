@@ -24,6 +24,7 @@ type hall struct {
 	billboard   room.Billboard
 	strainedFor time.Duration // from the opening
 	dead        bool          // the billboard takes no sheets
+	wide        bool          // the links are not the limit
 	posts       int
 	owed        time.Time                           // until then some sheet may hold a punctual voter
 	waited      map[*simulation.Voter]time.Duration // when each last awaited her turn
@@ -36,6 +37,7 @@ type hallDoor struct {
 }
 
 func (d hallDoor) Strained() bool { return d.Now() < d.strainedFor }
+func (d hallDoor) Narrow() bool   { return !d.wide }
 func (hallDoor) Expect(_, _ int)  {}
 
 func (d hallDoor) Post(sheet []byte, posted func()) {
@@ -226,5 +228,19 @@ func TestTheWordOfOneDoorOpensNoWaitingRoom(t *testing.T) {
 		if h.Pass(10 * sec); h.posts > 0 != opens {
 			t.Errorf("after the word of %d doors, %d sheets were posted", doors, h.posts)
 		}
+	}
+}
+
+// The simulated office could serve any number.
+func TestAnOfficeThatWasFullForAMomentSoonServesAllItsVoters(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, time.Minute, 10*time.Minute)
+	h.wide, h.strainedFor = true, 5*sec
+	h.FillPool(leaf, sec, 2*sec)
+	for _, v := range addHonest(h.Simulation, 1900, 4*sec, 14*sec) {
+		v.RoundTrip *= 3
+	}
+	if expectSaved(t, h.Simulation, h.Voters); h.lastWait() == 0 || h.lastWait() > 14*sec+protocol.TurnSpread/2 {
+		t.Errorf("voters waited for their turn until %v", h.lastWait())
 	}
 }

@@ -37,7 +37,7 @@ func (l *Line) callTurns() {
 	}
 	if now := l.now(); t.DueIn(now) <= 0 {
 		strained := host.Strained() || t.turnedAway != 0 && l.Host.Now()-t.turnedAway < time.Second
-		if sheet, full := t.Call(room.Sight{Now: now, InHand: len(l.present), Strained: strained}, l.promiseLife); full {
+		if sheet, full := t.Call(room.Sight{Now: now, InHand: len(l.present), Strained: strained, Narrow: host.Narrow()}, l.promiseLife); full {
 			l.publish(sheet)
 		}
 	}
@@ -87,7 +87,7 @@ func (l *Line) isOutOfTurn(v *voter) bool {
 
 // seatsAreTaken reports whether the runs under way have as many voters as the office's links are known to carry.
 func (l *Line) seatsAreTaken() bool {
-	if !l.turns.Holds() {
+	if !l.turns.Holds() || !l.turns.IsNarrow() {
 		return false
 	}
 	seated := 0
