@@ -90,7 +90,7 @@ const (
 	// within LeastLead of being handed the lead itself. A burst is shorter, and each handover voids the runs under way.
 	QueuedFor = time.Second
 	LeastLead = 30 * time.Second
-	// RetimeQueue is how often a leader finds out whether a relay or keeper that it passes over is still slow.
+	// RetimeQueue is how often a leader repeats a question to a relay or keeper that is slow.
 	RetimeQueue = 5 * time.Second
 )
 

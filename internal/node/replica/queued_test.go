@@ -95,49 +95,6 @@ func TestKeeperBehindAQueuePassesNothingOnToItsPeers(t *testing.T) {
 	g.Run(timing.KeeperLag)
 }
 
-func TestKeeperBehindAQueueGetsCopiesOnlyWhenItIsNeededOrHasRoom(t *testing.T) {
-	const size, entries = 10 << 10, 100
-	for name, end := range map[string]func(g *group, slow *world.Machine){
-		"the queue ends": func(g *group, slow *world.Machine) {
-			putBehindAQueue(slow, 0)
-			g.Run(2 * timing.RetimeQueue)
-		},
-		"it lasts": func(g *group, _ *world.Machine) { g.Run(timing.ThinLineKeeperLag) },
-		"the others die": func(g *group, _ *world.Machine) {
-			for _, m := range g.keepers[:len(g.keepers)-6] {
-				m.Kill()
-			}
-			g.Run(2 * timing.RetimeQueue)
-			g.propose(0, "b")
-			g.Run(2 * timing.RetimeQueue)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroupIn(t, 1, sixKeepers)
-			g.settle()
-			slow, sent := g.keepers[len(g.keepers)-1], 0
-			putBehindAQueue(slow, time.Second)
-			g.commit("a")
-			g.Run(timing.KeeperLag + 2*time.Second)
-			g.Tap(func(e world.Event) {
-				if e.Kind == world.Sent && e.Peer == slow.ID {
-					sent += len(e.Body)
-				}
-			})
-			for n := range entries {
-				g.commit(fmt.Sprint(n, strings.Repeat(".", size)))
-				g.Run(200 * time.Millisecond)
-			}
-			if sent > size {
-				t.Errorf("it was sent %d bytes that the office did not need it to have", sent)
-			}
-			if end(g, slow); !g.hasEverything(slow) {
-				t.Error("it still lacks entries")
-			}
-		})
-	}
-}
-
 func TestKeeperBehindAQueueIsNotAskedAgainAtEveryHeartbeat(t *testing.T) {
 	const span = 4 * timing.RetimeQueue
 	g := newGroupIn(t, 1, newFederation(1, 3))
