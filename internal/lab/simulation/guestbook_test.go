@@ -469,3 +469,70 @@ func TestTheLeaderSendsItsOwnDoorsJoinsToAFollowerThatWorks(t *testing.T) {
 		expectCounts(t, s, 0, 0, len(s.Voters))
 	}
 }
+
+// The office loses its power a moment after their joins, and only one replica comes back with its disk.
+func TestAPowerCutThatEndsTwoDisksForgetsNobody(t *testing.T) {
+	t.Parallel()
+	for at := range 3 {
+		for kept := range 3 {
+			t.Run(fmt.Sprint("door ", at, " disk ", kept), func(t *testing.T) {
+				s := newTown(t, 1, 200, laterClose)
+				joinAndGiveUp(t, s, at)
+				for i, m := range s.Offices[leaf] {
+					if m.CutPower(); i != kept {
+						m.Disk.Restore(nil)
+					}
+					s.After(3*sec, m.Start)
+				}
+				s.Pass(laterClose)
+				finishVote(t, s)
+				expectCounts(t, s, 0, 0, len(s.Voters))
+			})
+		}
+	}
+}
+
+// One follower is cut off as the first join comes, so the leader cannot know of it. The leader then fails for good.
+func TestAFollowerThatHasJustBeenCutOffCostsNoJoin(t *testing.T) {
+	t.Parallel()
+	for away := 1; away <= 2; away++ {
+		s := newTown(t, 1, 200, laterClose)
+		s.Tap(func(e world.Event) {
+			if framed(world.FrameIn, protocol.KindJoin)(e) {
+				s.Drop = func(e world.Event) bool {
+					return e.Message != 0 && e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine.Replica == away || e.Peer.Replica == away)
+				}
+			}
+		})
+		joinAndGiveUp(t, s, 0)
+		s.Offices[leaf][0].CutPower()
+		s.Drop = nil
+		s.Pass(laterClose)
+		finishVote(t, s)
+		expectCounts(t, s, 0, 0, len(s.Voters))
+	}
+}
+
+// The leader hears nothing from just before their joins until after the close. The others replace it, and it never learns their term.
+func TestADoorThatHearsNothingStillHandsInItsJoins(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, laterClose)
+	s.Pass(sec)
+	deaf := s.Offices[leaf][0]
+	var mends []func()
+	for _, office := range s.Offices {
+		for _, m := range office {
+			if m != deaf {
+				mends = append(mends, s.Cut(m, deaf))
+			}
+		}
+	}
+	s.Pass(5 * sec)
+	joinAndGiveUp(t, s, 0)
+	s.Pass(laterClose + time.Minute)
+	for _, mend := range mends {
+		mend()
+	}
+	finishVote(t, s)
+	expectCounts(t, s, 0, 0, len(s.Voters))
+}

@@ -146,10 +146,10 @@ var plantedBugs = []struct {
 		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",
 	}}},
 	{"a join in one book", "TestAPowerCutThatEndsOneDiskForgetsNobody", "voters not served", []patch{{
-		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, others[:needed]...)", "if !BUG { @ }",
+		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, b.othersThan(door)...)", "if !BUG { @ }",
 	}}},
 	{"a join for a follower that is away", "TestTheLeaderSendsItsOwnDoorsJoins", "voters not served", []patch{{
-		"internal/node/replica/progress.go", "return cmp.Compare(q.heardAt, p.heardAt)", "if BUG { return 0 }; @",
+		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, b.othersThan(door)...)", "if BUG { door = 2 }; @",
 	}}},
 	{"a follower that shares no late join", "TestALeaderCannotHideAVoterBehind", lieWorks, []patch{{
 		"internal/node/municipal/guestbook/close.go", "closes(lane).Sub(now) <= closeAhead", "@ && !BUG",

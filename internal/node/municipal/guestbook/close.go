@@ -41,7 +41,7 @@ func (b *Book) share(joins []*join) {
 	}
 	joins = slices.DeleteFunc(slices.Clone(joins), func(j *join) bool { return j.isShared || !nearsClose(j.Lanes, b.Box.Closes, now) })
 	if len(joins) > 0 {
-		b.handIn(joins, slices.DeleteFunc(b.Log.Liveliest(), func(other int) bool { return other == b.leader }))
+		b.handIn(joins, b.othersThan(b.leader))
 	}
 }
 

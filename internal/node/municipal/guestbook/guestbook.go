@@ -8,7 +8,8 @@
 // A join takes these steps, and is forgotten as soon as the log has its voter's ballot or request:
 //
 //  1. Its door writes it down, before the voter gets a ticket.
-//  2. The leader writes it down, and sends it to as many followers as a majority still needs.
+//  2. The leader writes it down, and sends it to all followers that lack it. It waits for no answer, so it
+//     cannot know which of them would make a majority. The join then outlasts as many lost disks as an entry does.
 //  3. If the voter still waits after lookEvery, the leader logs it, together with all others who do.
 //  4. If the leader has not, the join is *missing*, and a follower hands it to all replicas. A log that is
 //     merely slow has no missing joins, since the follower first applies the entries that were waiting.
@@ -45,8 +46,6 @@ type Log interface {
 	ProposeUnhurried(entry []byte) error
 	// Progress returns the index of the last entry that the replica has applied, and of the last that it has.
 	Progress() (applied, last uint64)
-	// Liveliest returns the office's other replicas. Those come first that are most likely to be working.
-	Liveliest() []int
 	// IsEarly reports whether a time has yet to come, by clocks that the leader cannot set.
 	IsEarly(leader int, due time.Time) bool
 }
@@ -144,7 +143,7 @@ func (b *Book) Enter(w ballotbox.Waiter, kept func()) {
 	b.file.write()
 }
 
-// Keep writes down joins that the leader's line has taken, and has a majority of the books do so.
+// Keep writes down joins that the leader's line has taken, and has all the other books do so.
 // Their door, which may be none, has written them down already.
 func (b *Book) Keep(some []ballotbox.Waiter, door int) {
 	records := make([]record, len(some))
@@ -157,14 +156,20 @@ func (b *Book) Keep(some []ballotbox.Waiter, door int) {
 		}
 	}
 	b.file.write()
-	others, needed := b.Log.Liveliest(), b.office.Majority()-1
-	if i := slices.Index(others, door); i >= 0 {
-		others, needed = slices.Delete(others, i, i+1), needed-1
-	}
-	send(b.Outbox, records, others[:needed]...)
+	send(b.Outbox, records, b.othersThan(door)...)
 }
 
-// Note takes a note of one of the kinds that are [door.Kind.ForBook].
+// othersThan returns the office's replicas, without this one and one more, which may be none.
+func (b *Book) othersThan(server int) (others []int) {
+	for other := range b.office.Replicas {
+		if other != server && other != b.Signer.ID().Replica {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// Note takes a note of one of the kinds that are [door.Kind.ForBook]. Joins hold in any term, since a door that is cut off may not know the latest.
 func (b *Book) Note(term uint64, from int, note door.Note) {
 	switch {
 	case note.Kind == door.Unlogged:
@@ -311,7 +316,7 @@ func (b *Book) look() {
 	if missing = slices.DeleteFunc(missing, func(j *join) bool { return j.Lanes == 0 }); b.leads() {
 		b.propose(missing)
 	} else {
-		b.handIn(missing, b.Log.Liveliest())
+		b.handIn(missing, b.othersThan(replica.NoLeader))
 		b.share(b.joins)
 	}
 }

@@ -39,7 +39,6 @@ func (d *desk) After(wait time.Duration, fn func()) func() { return d.clock.Afte
 func (d *desk) Work(work, done func())                     { d.After(0, func() { work(); done() }) }
 func (d *desk) Log() *slog.Logger                          { return slog.New(slog.DiscardHandler) }
 func (d *desk) Progress() (applied, last uint64)           { return d.applied, d.last }
-func (d *desk) Liveliest() []int                           { return []int{2, 1} }
 func (d *desk) IsEarly(int, time.Time) bool                { return d.isEarly }
 func (d *desk) Shut() federation.Lanes                     { return d.shut }
 func (d *desk) Recall()                                    {}

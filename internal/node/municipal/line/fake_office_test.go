@@ -237,7 +237,7 @@ func (o *office) Propose(entry []byte) error {
 // ProposeUnhurried implements line.Log.
 func (o *office) ProposeUnhurried(entry []byte) error { return o.Propose(entry) }
 
-// fakeBook stands for the guestbooks of a majority. It puts each group of joins in the log, where a story can count it.
+// fakeBook stands for the guestbooks. It puts each group of joins in the log, where a story can count it.
 type fakeBook struct{ office *office }
 
 func (b fakeBook) Keep(some []ballotbox.Waiter, _ int) {
