@@ -29,7 +29,7 @@ func (l *Line) noteLull(now time.Duration) {
 	}
 	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.From, l.evening.spoke)), open) == l.calledBy(l.timeOf(b.lull.From), open) {
 		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
-		b.askedAgain.SetInt64(0)
+		b.believed.SetInt64(0)
 	}
 }
 
@@ -56,17 +56,17 @@ func (l *Line) noteNewcomer(v *voter) {
 	if v.weighed || now-waited > b.lull.To-timing.Stagger || isFaint && !l.believesFaintSigns() {
 		return
 	}
-	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) {
+	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) || b.believed.Bit(v.index) != 0 {
 		return
 	}
+	b.believed.SetBit(&b.believed, v.index, 1)
 	b.keptOut++
 	l.judgeLull()
 }
 
-// noteAskingAgain takes that word, once, from a voter who comes after a lull for an answer that she has missed. She is no newcomer to the line.
+// noteAskingAgain takes that word from a voter who comes after a lull for an answer that she has missed. She is no newcomer to the line.
 func (l *Line) noteAskingAgain(v *voter) {
-	if b := &l.blackout; l.lullIsRecent() && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed && b.askedAgain.Bit(v.index) == 0 {
-		b.askedAgain.SetBit(&b.askedAgain, v.index, 1)
+	if l.lullIsRecent() && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed {
 		l.noteNewcomer(v)
 		v.weighed = true
 	}
