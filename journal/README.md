@@ -40,7 +40,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [close-by-gaps](close-by-gaps.md) | One list of interruptions, one rule for when the doors shut, and what no rule can mend | Current |
 | [faint-signs](faint-signs.md) | Which weak signs of an outage an office believes, and why silence alone is none | Current |
-| [guestbook](guestbook.md) | Joins are kept by a majority of the replicas, outside the log, and a majority seconds the close | Current |
+| [guestbook](guestbook.md) | Joins are kept by all replicas, outside the log, and a majority seconds the close | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Superseded in part: [close-by-gaps](close-by-gaps.md) made it twelve |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
 | [reserve](reserve.md) | A run leaves a reserve, or nobody | Superseded by [pool](pool.md) |

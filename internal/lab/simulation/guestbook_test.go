@@ -433,7 +433,7 @@ func joinAndGiveUp(t *testing.T, s *simulation.Simulation, door int) {
 	}
 }
 
-// The leader and their door never come back, so the close rests on the one book that a majority has beyond theirs.
+// The leader and their door never come back, so the close rests on the books of the others.
 func TestAMajorityOfFiveHasEachJoin(t *testing.T) {
 	t.Parallel()
 	for at := range 2 {
@@ -535,4 +535,68 @@ func TestADoorThatHearsNothingStillHandsInItsJoins(t *testing.T) {
 	}
 	finishVote(t, s)
 	expectCounts(t, s, 0, 0, len(s.Voters))
+}
+
+// burnDown destroys all of the town's disks. Its replicas come back empty, and are rebuilt from the keepers.
+func burnDown(s *simulation.Simulation) {
+	for _, m := range s.Offices[leaf] {
+		m.CutPower()
+		m.Disk.Restore(nil)
+		s.After(3*sec, m.Start)
+	}
+}
+
+// Five voters join and give up. Another lodges her ballot, and as soon as that counts the office burns down.
+func TestTheKeepersGetJoinsWithTheNextBallots(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, laterClose)
+	joinAndGiveUp(t, s, 0)
+	applied := simulation.NodeOn(s.Leader(leaf)).Replica().Applied
+	arriving(s, 0, 20*time.Millisecond)
+	if !s.RunUntil(sec, func() bool { return simulation.NodeOn(s.Leader(leaf)).Replica().Applied > applied }) {
+		t.Fatal("her ballot is not in the log")
+	}
+	burnDown(s)
+	s.Pass(laterClose)
+	finishVote(t, s)
+	expectCounts(t, s, 0, 0, len(s.Voters))
+}
+
+// She joins just after another's ballot, and gives up. No later ballot takes her join along.
+func TestTheKeepersOfAnIdleOfficeGetJoinsWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, laterClose)
+	arriving(s, 5*sec, 20*time.Millisecond)
+	v := arriving(s, 5*sec+sec/4, 180*time.Millisecond)
+	s.Pass(5*sec + sec/4)
+	awaitEvent(t, s, framed(world.FrameOut, protocol.KindTicket))
+	v.Quit()
+	s.Pass(timing.Unkept + 2*timing.Heartbeat)
+	burnDown(s)
+	s.Pass(laterClose)
+	finishVote(t, s)
+	expectCounts(t, s, 0, 0, len(s.Voters))
+}
+
+// One follower is dead, so the close needs the other's second. For 20 s all motions are lost, or all seconds are.
+func TestACloseOutlastsLostMotionsAndSeconds(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []door.Kind{door.Closing, door.Seconded} {
+		s := newTown(t, 1, 200, laterClose)
+		joinAndGiveUp(t, s, 2)
+		s.Offices[leaf][1].Kill()
+		s.Drop = func(e world.Event) bool {
+			_, notes, _ := door.ParseNotes(e.Body)
+			return e.Message == host.KindDoor && slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == lost })
+		}
+		if passUntil(s, laterClose+20*sec); s.Seal(leaf, 0) != nil {
+			t.Fatal("it has closed without a second")
+		}
+		s.Drop = nil
+		if !s.RunUntil(2*sec, func() bool { return s.Seal(leaf, 0) != nil }) {
+			t.Errorf("notes of kind %d get through again, and there is no seal", lost)
+		}
+		finishVote(t, s)
+		expectCounts(t, s, 0, 0, len(s.Voters))
+	}
 }

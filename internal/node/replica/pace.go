@@ -34,6 +34,11 @@ func (r *Replica) noteProposal(unhurried bool) {
 	p.unhurried = append(p.unhurried, p.proposed)
 }
 
+// Backdate has the unhurried entries count as soon as if the first had been proposed some time ago.
+func (r *Replica) Backdate(age time.Duration) {
+	r.pace.noteBy = min(r.pace.noteBy, r.host.Now()-age+timing.Unkept)
+}
+
 // firstAwaited returns the first index beyond the last note that is not that of an unhurried entry.
 func (r *Replica) firstAwaited() uint64 {
 	next := r.panel.told.Index + 1

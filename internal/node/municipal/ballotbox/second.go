@@ -14,8 +14,8 @@ import (
 
 const purposeSecond sig.Purpose = "second"
 
-// maxSeconded is the most requests in a [Second], which must fit one note. A book has far fewer unless its leader lies, and logs none.
-const maxSeconded = 3500
+// MaxSeconded is the most requests in a [Second], which must fit one note. A book has more only in an overload, or if its leader logs none.
+const MaxSeconded = 3500
 
 // A Motion is a leader's word that it is closing a lane.
 type Motion struct {
@@ -49,7 +49,7 @@ func (m Motion) body(requests []federation.Request) []byte {
 
 // Second signs the motion, with as many of some requests as fit.
 func (m Motion) Second(signer *federation.Signer, requests []federation.Request) Second {
-	requests = requests[:min(len(requests), maxSeconded)]
+	requests = requests[:min(len(requests), MaxSeconded)]
 	return Second{federation.ReplicaSignature{Replica: signer.ID().Replica, Signature: signer.Sign(purposeSecond, m.body(requests))}, requests}
 }
 
@@ -68,7 +68,7 @@ func AppendSecond(b []byte, s Second) []byte {
 func ReadSecond(r *wire.Reader) (s Second) {
 	s.Replica = r.U8()
 	r.Fill(s.Signature[:])
-	s.Requests = wire.ReadList(r, maxSeconded, federation.ReadRequest)
+	s.Requests = wire.ReadList(r, MaxSeconded, federation.ReadRequest)
 	return s
 }
 

@@ -49,12 +49,14 @@ func (b *Book) share(joins []*join) {
 func (b *Book) Requests(lane int) (requests []federation.Request) {
 	b.forgetLogged()
 	b.check(b.joins)
-	for _, j := range b.joins {
-		if j.Lanes.Has(lane) {
-			requests = append(requests, j.Request)
-		}
+	for _, j := range b.joinsIn(lane) {
+		requests = append(requests, j.Request)
 	}
 	return requests
+}
+
+func (b *Book) joinsIn(lane int) []*join {
+	return slices.DeleteFunc(slices.Clone(b.joins), func(j *join) bool { return !j.Lanes.Has(lane) })
 }
 
 // A closing is a close that this leader has decided on, and that has yet to take effect.
@@ -101,8 +103,19 @@ func (b *Book) pursue(c *closing) {
 
 func (b *Book) proposeSeconded(c *closing) {
 	if len(c.seconds) == b.office.Majority() {
+		b.addNews(c.Close)
 		c.isProposed = b.Log.Propose(c.SecondedEntry(c.seconds)) == nil
 	}
+}
+
+// addNews has a close list the joins that the book has got since the leader decided on it.
+func (b *Book) addNews(c *ballotbox.Close) {
+	listed := map[federation.Request]bool{}
+	for _, q := range c.Requests {
+		listed[q] = true
+	}
+	all := append(c.Requests, slices.DeleteFunc(b.Requests(c.Lane), func(q federation.Request) bool { return listed[q] })...)
+	c.Requests, c.Uncounted = all[:min(len(all), ballotbox.MaxRequests)], c.Uncounted || len(all) > ballotbox.MaxRequests
 }
 
 // second answers the leader's motion, unless that comes before the closing time that it names.
@@ -112,7 +125,11 @@ func (b *Book) second(body []byte) {
 	if r.Done() != nil || motion.Term != b.term || !b.office.Lanes().Has(motion.Lane) || b.Log.IsEarly(b.leader, motion.Closes) {
 		return
 	}
-	second := motion.Second(b.Signer, b.Requests(motion.Lane))
+	requests := b.Requests(motion.Lane)
+	if len(requests) > ballotbox.MaxSeconded { // the leader gets the rest first, and lists them itself
+		b.handIn(b.joinsIn(motion.Lane)[ballotbox.MaxSeconded:], []int{b.leader})
+	}
+	second := motion.Second(b.Signer, requests)
 	b.Outbox.Add(b.leader, door.Note{Kind: door.Seconded, Body: ballotbox.AppendSecond(wire.AppendU8(nil, motion.Lane), second)})
 }
 

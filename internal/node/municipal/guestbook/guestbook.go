@@ -10,7 +10,8 @@
 //  1. Its door writes it down, before the voter gets a ticket.
 //  2. The leader writes it down, and sends it to all followers that lack it. It waits for no answer, so it
 //     cannot know which of them would make a majority. The join then outlasts as many lost disks as an entry does.
-//  3. If the voter still waits after lookEvery, the leader logs it, together with all others who do.
+//  3. If the voter still waits after lookEvery, the leader logs it, together with all others who do. It does
+//     so sooner if an entry with ballots is about to go to the keepers anyway.
 //  4. If the leader has not, the join is *missing*, and a follower hands it to all replicas. A log that is
 //     merely slow has no missing joins, since the follower first applies the entries that were waiting.
 //
@@ -44,6 +45,8 @@ const (
 type Log interface {
 	Propose(entry []byte) error
 	ProposeUnhurried(entry []byte) error
+	// Backdate has the keepers get such entries as soon as if one had been proposed some time ago.
+	Backdate(age time.Duration)
 	// Progress returns the index of the last entry that the replica has applied, and of the last that it has.
 	Progress() (applied, last uint64)
 	// IsEarly reports whether a time has yet to come, by clocks that the leader cannot set.
@@ -95,6 +98,7 @@ type join struct {
 	isChecked   bool             // its signature has been. That is put off, since most joins are never needed
 	met         federation.Lanes // in which this leader's line has taken it
 	isInherited bool             // it came before this leader
+	isProposed  bool             // this leader has done so once
 	isShared    bool             // the followers have been sent it
 
 	dueAt    time.Duration // of the next look for it
@@ -266,7 +270,7 @@ func (b *Book) Follow(leader int, term uint64) {
 	b.leader, b.term, b.followed = leader, term, b.Host.Now()
 	clear(b.closings[:])
 	for _, j := range b.joins {
-		j.met, j.isInherited = 0, true
+		j.met, j.isInherited, j.isProposed = 0, true, false
 	}
 	if leader != replica.NoLeader {
 		b.hurry()
@@ -373,6 +377,7 @@ func (b *Book) propose(joins []*join) {
 	for _, j := range joins {
 		if lanes := j.Lanes &^ (b.Line().Shut() &^ j.met); lanes != 0 {
 			some = append(some, ballotbox.Waiter{Lanes: lanes, Request: j.Request})
+			j.isProposed = true
 		}
 		if j.isInherited {
 			propose = b.Log.Propose // the line must learn of that voter before the doors shut
@@ -380,7 +385,20 @@ func (b *Book) propose(joins []*join) {
 	}
 	if len(some) > 0 {
 		_ = propose(ballotbox.WaitersEntry(some))
+		b.Log.Backdate(min(b.Clock().Sub(joins[0].came), overdue))
 	}
+}
+
+// LogAhead logs the joins that the line has taken, but not of the voters whose ballots are on their way into the log. It is
+// called just before such an entry, so that the keepers get these joins with it, and for no sync or message of their own.
+func (b *Book) LogAhead(isCasting func(voter int) bool) {
+	var joins []*join
+	for _, j := range b.joins {
+		if !j.isProposed && j.Lanes&^j.met == 0 && !isCasting(j.voter) && b.Box.Unlogged(j.voter, j.Waiter) != 0 {
+			j.dueAt, j.isMarked, joins = b.Host.Now()+lookEvery, false, append(joins, j)
+		}
+	}
+	b.propose(joins)
 }
 
 // JoinedBetween returns the places on the roll of those in the book who came in some span of the office's time, latest first.

@@ -19,7 +19,7 @@ import (
 	"referendum/wire"
 )
 
-// A desk is the book of replica 0, with a host and a log that a test controls.
+// A desk is the book of one replica, with a host and a log that a test controls.
 type desk struct {
 	host.Host
 	*testing.T
@@ -41,6 +41,7 @@ func (d *desk) Log() *slog.Logger                          { return slog.New(slo
 func (d *desk) Progress() (applied, last uint64)           { return d.applied, d.last }
 func (d *desk) IsEarly(int, time.Time) bool                { return d.isEarly }
 func (d *desk) Shut() federation.Lanes                     { return d.shut }
+func (d *desk) Backdate(time.Duration)                     {}
 func (d *desk) Recall()                                    {}
 func (d *desk) Propose(entry []byte) error                 { return d.ProposeUnhurried(entry) }
 
@@ -50,10 +51,13 @@ func (d *desk) ProposeUnhurried(entry []byte) error {
 }
 
 func newDesk(t *testing.T, leader int) *desk {
-	f := federationtest.New(federationtest.Flat(60, 40))
+	return deskOf(t, federationtest.New(federationtest.Flat(60, 40)), 0, leader)
+}
+
+func deskOf(t *testing.T, f *federationtest.Federation, self, leader int) *desk {
 	d := &desk{T: t, clock: world.New(1, federationtest.Opens), town: f}
 	d.book = must.Get(Open(Config{
-		Host: d, Signer: f.Signer(0, 0), Roll: f.Rolls[0], Box: ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway),
+		Host: d, Signer: f.Signer(0, self), Roll: f.Rolls[0], Box: ballotbox.New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway),
 		Log: d, Outbox: &door.Outbox{}, Clock: d.clock.Wall, Line: func() Line { return d },
 	}, disklog.Dir(t.TempDir())))
 	t.Cleanup(func() { _ = d.book.Close() })
@@ -218,6 +222,29 @@ func TestALeaderPursuesACloseUntilItHasTakenEffect(t *testing.T) {
 	}
 	d.applied = d.last
 	d.expectProposed(2, "once the lane is closed")
+}
+
+// In an overload a follower's book has more than its second can hold, and the leader has seen none of those.
+func TestACloseListsTheJoinsThatASecondHasNoRoomFor(t *testing.T) {
+	const voters = ballotbox.MaxSeconded + 10
+	town := federationtest.New(federationtest.Flat(voters, 40))
+	leader, follower := deskOf(t, town, 0, 0), deskOf(t, town, 1, 0)
+	for voter := range voters {
+		follower.book.Enter(follower.join(voter), func() {})
+	}
+	leader.book.Propose(&ballotbox.Close{Closes: federationtest.Closes, At: federationtest.Closes})
+	for _, note := range leader.book.Outbox.Take(1) {
+		follower.book.Note(1, 0, note)
+	}
+	for _, note := range follower.book.Outbox.Take(0) {
+		leader.book.Note(1, 1, note)
+	}
+	leader.apply(leader.proposed[0])
+	for voter := range voters {
+		if leader.book.Box.Listed(voter) == 0 {
+			t.Fatalf("voter %d is not listed", voter)
+		}
+	}
 }
 
 func FuzzNotes(f *testing.F) {

@@ -162,7 +162,12 @@ func (l *Line) restart(voters []*voter) {
 }
 
 // propose insists for as long as this replica leads. After that the next term voids the run.
+// The joins of those who still wait go ahead of the entry, and so reach the keepers with it.
 func (l *Line) propose(entry []byte) {
+	l.Book.LogAhead(func(index int) bool {
+		c := l.callers[index]
+		return c != nil && (c.last.state == seated || c.last.state == handedIn || c.last.state == following)
+	})
 	if l.Log.Propose(entry) != nil {
 		l.Host.After(timing.Soon, func() { l.propose(entry) })
 		return
