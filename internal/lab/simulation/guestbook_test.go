@@ -578,6 +578,21 @@ func TestTheKeepersOfAnIdleOfficeGetJoinsWithinTenSeconds(t *testing.T) {
 	expectCounts(t, s, 0, 0, len(s.Voters))
 }
 
+// loseNotes loses all notes of a kind, and returns when the first has been.
+func loseNotes(t *testing.T, s *simulation.Simulation, kind door.Kind) {
+	t.Helper()
+	isLost := false
+	s.Drop = func(e world.Event) bool {
+		_, notes, _ := door.ParseNotes(e.Body)
+		has := e.Message == host.KindDoor && slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == kind })
+		isLost = isLost || has
+		return has
+	}
+	if !s.RunUntil(10*time.Minute, func() bool { return isLost }) {
+		t.Fatal("no such note is sent")
+	}
+}
+
 // One follower is dead, so the close needs the other's second. For 20 s all motions are lost, or all seconds are.
 func TestACloseOutlastsLostMotionsAndSeconds(t *testing.T) {
 	t.Parallel()
@@ -585,11 +600,8 @@ func TestACloseOutlastsLostMotionsAndSeconds(t *testing.T) {
 		s := newTown(t, 1, 200, laterClose)
 		joinAndGiveUp(t, s, 2)
 		s.Offices[leaf][1].Kill()
-		s.Drop = func(e world.Event) bool {
-			_, notes, _ := door.ParseNotes(e.Body)
-			return e.Message == host.KindDoor && slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == lost })
-		}
-		if passUntil(s, laterClose+20*sec); s.Seal(leaf, 0) != nil {
+		loseNotes(t, s, lost)
+		if s.Pass(20 * sec); s.Seal(leaf, 0) != nil {
 			t.Fatal("it has closed without a second")
 		}
 		s.Drop = nil
