@@ -15,16 +15,23 @@ import (
 	"referendum/wire"
 )
 
+// earlyClose returns a close that would count in the first term, since the liar has stolen a second key to second it with.
+func earlyClose(s *simulation.Simulation) []byte {
+	c := &ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
+	second := func(replica int) ballotbox.Second { return c.Motion(1).Second(s.Federation.Signer(leaf, replica), nil) }
+	return c.SecondedEntry([]ballotbox.Second{second(0), second(2)})
+}
+
 // The leader puts a close in place of the first run's entry, and is then switched off.
 func TestLeaderCannotCloseEarly(t *testing.T) {
 	t.Parallel()
 	const closes = 5 * time.Minute
 	s := newTown(t, 1, 400, closes)
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
-	early := ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
+	early := earlyClose(s)
 	lyingLeader(s).onEntry(func(_ int, entry []byte) []byte {
 		if bytes.HasPrefix(entry, runHead) {
-			return early.Entry()
+			return early
 		}
 		return entry
 	})
@@ -66,7 +73,7 @@ func TestLeaderCannotCloseEarlyThroughAFollowersRestart(t *testing.T) {
 func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer func(int)) {
 	const closes, kindEntries = 5 * time.Minute, 7 // as in package replica
 	voters, follower, lied := addHonest(s, 100, 2*time.Second, 3*time.Second), s.Offices[leaf][1], false
-	early := ballotbox.Close{Closes: s.Manifest.Referenda[0].Closes, At: s.Manifest.Referenda[0].Closes}
+	early := earlyClose(s)
 	l := lyingLeader(s)
 	l.sends = append(l.sends, func(_ federation.ReplicaID, kind host.Kind, body []byte) []byte {
 		if kind != host.KindLog || body[1] != kindEntries || s.Now() < 10*time.Second {
@@ -74,7 +81,7 @@ func closeEarlyThroughARestart(t *testing.T, s *simulation.Simulation, needPeer 
 		}
 		start := headerSize(body) + 16
 		entries := wire.ReadList(wire.NewReader(body[start:]), 1000, func(r *wire.Reader) []byte { return r.Bytes(r.Len()) })
-		entries[len(entries)-1], lied = early.Entry(), true
+		entries[len(entries)-1], lied = early, true
 		return wire.AppendList(slices.Clone(body[:start]), entries, wire.AppendBytes)
 	})
 	s.After(time.Second, follower.Kill)
