@@ -15,7 +15,7 @@ It was mended in two steps. First each door kept its own joins while the leader 
 
 Each replica has a **guestbook**, a small file of joins. One rule holds at all times: a waiting voter's join is in the log, or synced in the books of a majority. A close counts only with the **seconds** of a majority, each of which is one replica's signed list of its book. The two majorities share a replica. [protocol.md](../docs/protocol.md#the-guestbook) has the steps.
 
-The leader gets each join anyway, so with three replicas a follower's door costs no message: the door and the leader are the majority. The leader's own door costs one. A book checks another server's join only when it needs it: to log it, to hand it on, to list it, or because a different request of that voter has come. Most are never checked a second time.
+The leader gets each join anyway, and sends it to the followers that lack it. At first it sent it only to as many as a majority needs, which [lost joins that 0.10.0 kept](#the-check). The figures below are of that design, unless they say otherwise. A book checks another server's join only when it needs it: to log it, to hand it on, to list it, or because a different request of that voter has come. Most are never checked a second time.
 
 The file holds what the log's entries of waiters hold: a credential's signed request, and no token. It needs no backup, and a rebuilt replica starts with an empty one. It holds no secret, so `secrets destroy` has nothing to do with it.
 
@@ -27,11 +27,11 @@ The file holds what the log's entries of waiters hold: a credential's signed req
 | --- | --- | --- | --- |
 | Release 0.10.0's way: an entry for each join | 1.93, 14.0, 102 | 0.93, 2.99, 7.5 | Yes |
 | Books, and still an entry for each join | 1.93, 15.0, 102 | 0.93, 3.99, 7.5 | Yes |
-| Books only: all replicas sync each join | 0.93, 11.3, 91 | 0.06, 3.16, 5.6 | Yes |
-| **Books only: a majority syncs each join** | **0.93, 10.3, 90** | **0.06, 2.25, 4.5** | Yes |
+| **Books only: all replicas sync each join** | 0.93, 11.3, 91 | 0.06, 3.16, 5.6 | Yes |
+| Books only: a majority syncs each join | 0.93, 10.3, 90 | 0.06, 2.25, 4.5 | Yes |
 | Books only: the door alone syncs it | 0.93, 9.3, 89 | 0.03, 1.25, 3.5 | No |
 
-The third and fifth rows were trials of a few lines, which the history of this folder has as patches. The fifth is the cheapest, but for 2 to 4 s a join is on one disk. To send it to the others without a sync would not help, since a power cut takes their memory. So two syncs are the floor for a join that shares them with no other.
+The third row is what stands. The fifth was a trial of a few lines, which the history of this folder has as a patch. The fifth is the cheapest, but for 2 to 4 s a join is on one disk. To send it to the others without a sync would not help, since a power cut takes their memory. So two syncs are the floor for a join that shares them with no other.
 
 On real processes, four cores ran the commit before the entries went and the one after it, in turn and twice each. The **slice** is every twelfth town of `rush.json`, measured from 12 to 32 s. The villages have a voter every 3 s each, and are measured from 16 to 40 s. Both spans lie in the minute before last call, so they include the pulses. Equal runs can differ by 15% in CPU, so the villages' gain in it is not established.
 
@@ -48,13 +48,6 @@ On real processes, four cores ran the commit before the entries went and the one
 In the slice the books still make 1.47 syncs and about 0.5 messages for a voter. Their writes are 5% of the CPU, without the waking, and no other part of a join's path in the node is over 1%. Nearly all of a small office's voters use the leader's door, so we were wrong to expect that most joins would need no message. `fdatasync` was no cheaper than `fsync` in a loop of such writes (303 and 239 µs against 296 and 311).
 
 **A door's syncs can be shared,** which is [guestbook-shared-syncs.patch](guestbook-shared-syncs.patch). They are then at least 50 ms apart, unless a voter who waits for one is called or hangs up, so only tickets are held back. The slice's syncs fell from 3.03 to 2.51 in both pairs of runs, and at 100 voters a second the simulation's fell from 1.33 to 0.57. The p99 stayed at 0.93 s, and the CPU was 4.36 and 4.38 ms against 4.17 and 4.81. It is not in, because `TestStorm` fails with it. That test wants runs in a quarter of its lanes, and its first 40 seeds then have them in 12 of 63, against 19 or 20. Over 200 seeds it is 105 of 296 against 113, and the storms themselves pass. So this looks like chance, since every sync moves the simulator's random numbers. The patch can go in once somebody else has judged that count. The random closes have not been run with it.
-
-The books are weaker than an entry for each join in two cases. Each takes two faults within the 2 to 4 s before the leader logs a join:
-
-- Both disks that have it are lost, or one is lost and the other's machine stays away until the close. With an entry, the third disk had it.
-- The follower that the leader has picked was cut off within the last heartbeat, and the leader then fails and stays away until the close.
-
-The keepers also get a join 2 to 4 s later than they did.
 
 ## The seconds
 
@@ -101,6 +94,47 @@ The complaints that this table mentions are gone. A model that had not written t
 | A liar could fill its close with copies of one request, and so leave no room for the log's waiters | Such a close says that voters are uncounted |
 
 An honest leader can still be unseated if both followers keep applying entries, and yet stay over 10 s behind it. That costs one election, at most every 12 s. We did not produce such a run.
+
+## The check
+
+A model that had not written the second step checked it.
+
+**Against release 0.10.0.** The same simulations ran on both. Five voters join and give up, and the faults come 100 ms after their last ticket.
+
+| Faults | 0.10.0 | With a majority's books | The rule now |
+| --- | --- | --- | --- |
+| Two disks are lost, with or without a power cut at the third | Lists them | Loses them if those two had the join | Every replica syncs each join |
+| One follower has just been cut off, and the leader fails for good | Lists them | Loses them if the leader had picked that one | The same |
+| One disk is lost, and another machine stays away | No close until it is back | The same, and then lists them | |
+| A town of ten voters a second loses all its disks | Lists a voter from the next ballots on, which was 3.5 s in that run | Only after 14.5 s in that run | The leader logs those who wait just ahead of each entry with ballots |
+| An idle town loses all its disks | The keepers have a join after 10 s | After 12 to 14 s | Those 10 s count from the join |
+
+A third copy without a sync would have been cheaper, but a power cut takes it. So a join again costs as many syncs as in 0.10.0, and what the books save is the entries.
+
+| For one voter, in `TestWhatAVoterCosts` | Village: entries, syncs, messages | Town: the same |
+| --- | --- | --- |
+| A majority's books | 0.93, 10.32, 80.9 | 0.06, 2.22, 3.78 |
+| All books | 0.93, 11.32, 82.1 | 0.06, 3.13, 4.69 |
+| And joins go ahead of ballots | 0.95, 11.38, 82.2 | 0.07, 3.16, 4.75 |
+| And the 10 s count from the join | The same | The same |
+| In place of that, all unhurried entries wait for only 6 s | The same | 0.07, 3.21, 4.90 |
+
+**Other finds.**
+
+| What was wrong | The rule now |
+| --- | --- |
+| A replica that could send but heard nothing handed in its joins under an old term, and the others dropped them. The seal had no mark | Joins are taken in any term |
+| An honest follower's second left out all joins beyond 3,500, and the seal had no mark | It hands the rest to the leader first, whose close lists all that its book has by then |
+| One voter's word on a lull counted twice: as a newcomer's, and again when she asked for her receipt. One liar so outvoted a connected voter | Each place on the roll counts once. Liars who have voted can still use their credentials for this, as those who have not could before |
+| The liar in the tests of an early close sent one without seconds, which could not have counted anyway | It has seconds |
+
+**What held.** We struck between the motion and the second, with three and five replicas, under manifests 5 and 6, and with two closing times. The faults were an extension, a failover, a restart, an empty, full or hanging disk, and a clock that was an hour off at a follower that the close needed. No close stalled. Nor did one whose motions or seconds were lost for 20 s. By our reading, every entry that is judged passes `LacksSeconds`, no other kind of entry closes a lane, and seconds that were examined before an amendment are examined again. A lying follower cannot block a close or list a forged request. It can have a latecomer listed.
+
+The file has one thing that the log lacks, which is the time of the last joins to the millisecond. A record stays until its slot is used again. Like the log, the file is in no locked backup, and `secrets destroy` leaves it.
+
+REAL
+
+We did not try added doors beyond the existing tests, an amendment at the close, or books of tens of thousands on real processes.
 
 ## What no rule can mend
 

@@ -125,14 +125,15 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The simulation's `certifyWithStolenKey`, in `TestLeaderThatSealsWithoutABatchThatHasReceiptsIsCaught` | The same, with the keepers' reports forged too | Followers now check those, so a stolen follower's key alone proves no false entry. The test's demands are the same | a model that had not written the change |
 | The forger's light certificates in `replica` | The same, with the reports that it has, and one more with waivers | [Light certificates now carry reports](liar-beside-an-old-disk.md). Without them its lies would test nothing | a model that had not written the change |
 | `simulation.TestALeaderCannotHideAVoterWhomNobodyElseHasSeen`, which was marked | `TestALeadersDoorCannotKeepOutThoseWhoGoOnTrying`, and the marked `TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose` | No honest server gets a byte from those voters, so [no rule can list them](guestbook.md#what-no-rule-can-mend). The first tests what does hold, and the second is the part of the bug that could be mended | a model that had not written the change |
-| `simulation.TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, which was marked | The same without its mark, once for each follower whose second the leader ignores | [A close takes in the books of a majority](guestbook.md) | not yet |
-| The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | not yet |
-| `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | not yet |
-| `TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor`; `TestWhatAVoterCosts`; `TestTheBookOfABusyDoorStaysSmall`; the planted bug `a leader that logs no waiters` | One entry for a lone voter, in place of two; lower limits; records of 149 bytes; the lines as they now read | A join is no entry | not yet |
+| `simulation.TestALeaderCannotHideAVoterWhoComesJustBeforeTheClose`, which was marked | The same without its mark, once for each follower whose second the leader ignores | [A close takes in the books of a majority](guestbook.md) | [a model that had not written the change](guestbook.md#the-check) |
+| The simulation's `hideVoters`, whose liar sent an empty close | The same, with the seconds left in. `TestACloseCountsOnlyWithTheSecondsOfAMajority` has the close without them | A close without seconds now changes nothing, so there would be no seal to look at | [a model that had not written the change](guestbook.md#the-check) |
+| `guestbook.TestALeaderIsUnseatedOnlyByAMajorityAndForAJoinThatItOwes` and `TestASlowLogCausesNoWork` | `TestAFollowerSecondsOnlyItsLeadersMotionAndNotEarly` and `TestASlowLogCausesNoMessages` | Complaints are gone. A book now takes an added door's joins while the log is slow, since it no longer checks them as they come | [a model that had not written the change](guestbook.md#the-check) |
+| `TestALoneVoterIsAnsweredAtOnceAndAHeldOneAgainAtTheFloor`; `TestWhatAVoterCosts`; `TestTheBookOfABusyDoorStaysSmall`; the planted bug `a leader that logs no waiters` | One entry for a lone voter, in place of two; lower limits; records of 149 bytes; the lines as they now read | A join is no entry | [a model that had not written the change](guestbook.md#the-check) |
 | `replica.TestKeeperOnAThinLineHoldsUpNoEntry`; the case of two keepers in `TestKeeperThatHasLaggedCountsWhenAnotherFails` | `TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder`, with the same rate after the order; the same case, which no longer waits for its large entry first | Both demanded that an entry count at one keeper while the other only lags, which [can lose ballots](last-keeper.md) | a model that had not written the change |
 | The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | a model that had not written the change |
 | `simulation.TestSlowVotersCannotPutOffTheHardStop` | The same with twelve seeds. Each must seal by the hard stop and mark it. A voter is refused as before, or saved with a whole floor, and some seed must save nobody | It rested on its seed. On unchanged code it failed with 9 of 16 seeds, in which a slow voter lodged in time, and [fewer messages](fewer-events.md) made its own seed one of those | a model that had not written the change, which added that no ballot may be saved that came after the hard stop |
 | `TestWhatAVoterCosts`, for the two villages | Limits of 92 and 244 messages, in place of 84 and 236 | A speed change that [slowed a failover](fewer-events.md#the-check) was taken out. The first was 95 before it | not yet |
+| `TestWhatAVoterCosts`; the planted bug `a join for a follower that is away`; the lie in both `TestLeaderCannotCloseEarly…` | Limits that allow one more sync and message for each group of joins; a leader that leaves out one follower; the same lie with seconds, so that it could count | [Every replica syncs each join](guestbook.md#the-check), and the leader picks no follower. A close without seconds changes nothing, however early | not yet |
 | `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | not yet |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
 | The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | not yet |
