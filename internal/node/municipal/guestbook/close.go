@@ -114,7 +114,7 @@ func (b *Book) addNews(c *ballotbox.Close) {
 	for _, q := range c.Requests {
 		listed[q] = true
 	}
-	all := append(c.Requests, slices.DeleteFunc(b.Requests(c.Lane), func(q federation.Request) bool { return listed[q] })...)
+	all := slices.Concat(c.Requests, slices.DeleteFunc(b.Requests(c.Lane), func(q federation.Request) bool { return listed[q] }))
 	c.Requests, c.Uncounted = all[:min(len(all), ballotbox.MaxRequests)], c.Uncounted || len(all) > ballotbox.MaxRequests
 }
 
