@@ -132,7 +132,16 @@ A third copy without a sync would have been cheaper, but a power cut takes it. S
 
 The file has one thing that the log lacks, which is the time of the last joins to the millisecond. A record stays until its slot is used again. Like the log, the file is in no locked backup, and `secrets destroy` leaves it.
 
-REAL
+**On real processes,** six towns each had one follower's door struck from 12 s before last call until after the close. In each, 30 voters could reach all doors, and all of them were served. Another 20 could reach only that door, and gave up after 3 s.
+
+| The door was | Of those 20 |
+| --- | --- |
+| Cut from its leader | All were listed |
+| Cut from all servers for 4 s in every 5 | 3 were served, and 17 listed |
+| Stopped for 1.9 s in every 1.93 | None got a ticket, and none was listed |
+| Cut from all servers, both ways or one way | All got tickets. None was listed, and the seal had no mark |
+
+The last row is [a limit](#what-no-rule-can-mend), since to the others such a door is a dead replica. It could also be what happened to the eleven voters at full size, if their devices got through to no other door. One run was made of each case.
 
 We did not try added doors beyond the existing tests, an amendment at the close, or books of tens of thousands on real processes.
 
