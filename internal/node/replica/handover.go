@@ -60,6 +60,9 @@ func (r *Replica) Queued(queue time.Duration) {
 	if h.queue < timing.LongQueue {
 		h.queuedSince = r.host.Now()
 	}
+	if queue >= timing.LongQueue && r.election.role.state != raft.StateLeader {
+		h.staysUntil = 0 // this queue is not of the lead's making
+	}
 	h.queue = queue
 	r.keeper.SetQueued(queue > 0)
 }
@@ -94,8 +97,10 @@ func (r *Replica) considerHandover() bool {
 		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.Index
 		if h.lacks == 0 && !lacksRoom || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
 			p.betterFor = 0
-		} else if p.betterFor++; (p.betterFor >= timing.HandoverBeats || lacksRoom) && successor == NoLeader {
+		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
 			successor = i
+		} else if lacksRoom && (successor == NoLeader || p.trip.last+timing.ShortQueue < r.peers[successor].trip.last) {
+			successor = i // a peer may have a queue that it has not found yet
 		}
 	}
 	if successor == NoLeader {
@@ -136,7 +141,9 @@ func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
 	}
 	r.giveUpLeader(from)
 	if successor == r.id.Replica {
-		r.handover.staysUntil = r.host.Now() + timing.LeastLead
+		if r.handover.queue < timing.LongQueue {
+			r.handover.staysUntil = r.host.Now() + timing.LeastLead
+		}
 		r.setAlarm(timing.FirstCampaign, r.wake)
 	} else {
 		r.setAlarm(timing.LeaderSilence, r.wake)

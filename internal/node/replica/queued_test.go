@@ -8,6 +8,7 @@ import (
 
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 )
 
@@ -112,5 +113,27 @@ func TestKeeperBehindAQueueIsNotAskedAgainAtEveryHeartbeat(t *testing.T) {
 	})
 	if g.Run(span); sent > 4*int(span/timing.RetimeQueue) {
 		t.Errorf("it was sent %d messages in %v", sent, span)
+	}
+}
+
+func TestTheLeadGoesToThePeerThatAnswersSoonest(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.machines[1].Lag = timing.ShortQueue
+	g.Run(time.Second)
+	g.setQueues(time.Second)
+	if g.Run(10 * time.Second); g.leader() != 2 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+}
+
+func TestASuccessorThatHadAQueueBeforeItLedPassesTheLeadOn(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.setQueues(time.Second)
+	g.await("the handover", 5*time.Second, func() bool { return g.node(1).Status().Leader == replica.NoLeader })
+	g.setQueues(time.Second, time.Second)
+	if g.Run(timing.LeastLead / 3); g.leader() != 2 {
+		t.Errorf("the leaders by term were %v", g.leaders)
 	}
 }

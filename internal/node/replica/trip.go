@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,18 +19,21 @@ const (
 )
 
 // A trip is the row of slow round trips that a peer's last messages have shown.
-type trip struct{ from, to, longest time.Duration }
+type trip struct {
+	from, to, longest time.Duration
+	last              time.Duration // whether slow or not
+}
 
 // take notes a message that echoes this host's steady clock, or 0 if it does not.
 func (t *trip) take(now, echo time.Duration) {
 	if echo == 0 || now-echo < slowTrip {
-		*t = trip{}
+		*t = trip{last: now - cmp.Or(echo, now)}
 		return
 	}
 	if t.longest == 0 {
 		t.from = now
 	}
-	t.to, t.longest = now, max(t.longest, min(now-echo, longestTrip))
+	t.last, t.to, t.longest = now-echo, now, max(t.longest, min(now-echo, longestTrip))
 }
 
 // allowance returns how long an answer may take, or 0 if the link is not slow.
