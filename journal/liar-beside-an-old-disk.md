@@ -106,7 +106,7 @@ A model that had not written the change read the proof against the code, and fou
 3. Replica 1 stands. The liar votes for it, and sends it a waiver.
 
 That waiver is not the leader's own, so the unanimous mandate needed no reports, and the longer chain replaced the saved entry. The proof had taken for granted that the liar is the leader, and so had every test.
-A leader now uses a waiver only if it has an order itself, which the manual already demanded (`TestLiarCannotGiveAnHonestLeaderAnOrder`). The storm ends with such a liar, and without the fix it forks in one of its first 100 seeds.
+A leader now uses a waiver only if it has an order itself, which the manual already demanded (`TestLiarCannotGiveAnHonestLeaderAnOrder`). Without the fix, `TestStormWithALiarThatThenFollows` fails with 65 of its first 300 seeds. With it, none of 3,000 does.
 
 We found no way for a liar to write a mandate in an honest leader's name that lacks a saved entry. The votes for that leader become known only in its own mandate, and its own vote then covers all that has counted.
 No liar was run as a real process.

@@ -197,9 +197,8 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 		l := newForger(t, seed, federations[seed%3])
 		l.liarHidesEntries = true
 		l.turn()
-		mend := func() {}
 		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
-			mend = l.sever(l.machines[1:], l.keepers)
+			l.sever(l.machines[1:], l.keepers)
 		}
 		for n := range 5 {
 			restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
@@ -210,8 +209,38 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 			l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
 			l.lieBehind(end, fmt.Sprint("other ", n), world.Pick(l.World, peers))
 		}
+	})
+}
+
+// TestStormWithALiarThatThenFollows has the liar leave its peers with another chain, and help them to elect each other.
+func TestStormWithALiarThatThenFollows(t *testing.T) {
+	federations := []*federationtest.Federation{newFederation(1, 3), federations[3], sixKeepers}
+	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
+		l := newForger(t, seed, federations[seed%3])
+		l.liarHidesEntries = true
+		l.turn()
+		mend := l.sever(l.machines[1:], l.keepers)
+		restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
+		rewind := backUp(l.machines[restored])
+		l.lieBehind(end, "entry", []int{restored})
+		rewind()
+		l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
+		for n := range 1 + l.Rand.IntN(2) {
+			l.lieBehind(l.write(end, fmt.Sprint("other ", n)), fmt.Sprint("more ", n), world.Pick(l.World, [][]int{{1, 2}, {2, 1}, {restored}}))
+		}
+		var dark []*world.Machine
+		for office := range slices.Chunk(l.keepers, 3) {
+			if l.Chance(0.3) {
+				dark = append(dark, office[l.Rand.IntN(3):]...)
+			}
+		}
+		cutPower(dark...)
 		mend()
-		l.followWithWaivers(4 * time.Second)
+		l.followWithWaivers(6 * time.Second)
+		if start(dark...); l.Chance(0.5) {
+			rewind()
+		}
+		l.followWithWaivers(3 * time.Second)
 	})
 }
 
