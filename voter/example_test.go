@@ -20,7 +20,7 @@ func Example() {
 	if err := config.Choose("rail", "yes"); err != nil {
 		panic(err)
 	}
-	config.Room = native.Room(ctx, &m.Offices[config.Office]) // so that the voter waits for her turn if her office is full
+	config.Room = native.Room(ctx, m) // so that the voter waits for her turn if her office is full
 	wallet := must.Get(native.OpenFile("my.wallet"))
 	defer wallet.Close()
 	network := native.Transport{Manifest: m}

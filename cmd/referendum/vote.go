@@ -53,7 +53,7 @@ func (c *voteCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m := config.Manifest
-	config.Room = native.Room(ctx, &m.Offices[config.Office])
+	config.Room = native.Room(ctx, m)
 	if c.Wallet == "" {
 		dir, err := os.UserConfigDir()
 		if err != nil {

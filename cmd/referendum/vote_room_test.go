@@ -24,7 +24,7 @@ func TestThePackageAndTheCommandWaitForTheirTurn(t *testing.T) {
 	fill(true)
 
 	config, _ := voter.NewConfig(f.Manifest, f.Resident())
-	config.Choices[0], config.Room = 1, native.Room(t.Context(), &f.Manifest.Offices[livetest.Home])
+	config.Choices[0], config.Room = 1, native.Room(t.Context(), f.Manifest)
 	config.Room.Look(t.Context())
 	var stages []voter.Stage
 	results, err := voter.Vote(t.Context(), config, native.Transport{Manifest: f.Manifest}, new(voter.Memory), func(p voter.Progress) {

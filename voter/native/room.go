@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"referendum/federation"
 	"referendum/voter"
@@ -13,13 +14,19 @@ import (
 // maxRoomFile has room for a sheet of every office.
 const maxRoomFile = 1 << 20
 
-// Room returns the view of an office's waiting room for [voter.Config], or nil if it has none. It has begun
-// its first look, which nothing waits for, so a program should call it as early as it can.
-func Room(ctx context.Context, office *federation.Office) *voter.Room {
-	if office.WaitingRoom == "" {
+// Room returns the view of a vote's waiting room for [voter.Config]. It has begun its first look, which nothing waits for,
+// so a program should call it as early as it can. It returns nil unless all towns have the same room, since a look would show the voter's town.
+func Room(ctx context.Context, m *federation.Manifest) *voter.Room {
+	var addresses []string
+	for i := range m.Offices {
+		if m.Offices[i].Municipal() {
+			addresses = append(addresses, m.Offices[i].WaitingRoom)
+		}
+	}
+	if addresses = slices.Compact(addresses); len(addresses) != 1 || addresses[0] == "" {
 		return nil
 	}
-	room := &voter.Room{Fetch: RoomAt(http.DefaultClient, office.WaitingRoom)}
+	room := &voter.Room{Fetch: RoomAt(http.DefaultClient, addresses[0])}
 	go room.Look(ctx)
 	return room
 }
