@@ -34,7 +34,9 @@ func (t *trial) signsOfTrouble(witnesses []*Witness) (places []Place) {
 }
 
 func (w *Witness) wasHindered(lastCall float64) bool {
-	return w.began <= lastCall && w.joined > lastCall+passedOn || w.uncalled > max(lastCall-recovery, 0) ||
+	// An office cannot tell a punctual voter's turn from that of one who began within the spread after her.
+	awaitedTurn := w.uncalled > max(lastCall-recovery, 0) && w.began <= lastCall+protocol.TurnSpread.Seconds()
+	return w.began <= lastCall && w.joined > lastCall+passedOn || awaitedTurn ||
 		slices.ContainsFunc(w.retries, func(r retry) bool { return r.at > lastCall-recovery }) ||
 		slices.ContainsFunc(w.refusals, func(r refusal) bool { return r.code == protocol.Unheard })
 }

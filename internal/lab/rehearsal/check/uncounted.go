@@ -20,7 +20,7 @@ type Claim struct {
 	Began      float64
 	// Excused says that the office was recorded as failed, or is not bound by time.
 	Excused bool
-	// OutOfTime says that an outage came too near the hard stop, or that the voter was still being turned away then.
+	// OutOfTime says that an outage came too near the hard stop, or that the voter was still being turned away or awaiting a turn then.
 	OutOfTime bool
 	// SentAway says that they were told "stranded", "closed" or "unheard".
 	SentAway bool
@@ -73,7 +73,7 @@ func (t *trial) claimsOf(w *Witness) (claims []Claim) {
 		}
 		claims = append(claims, Claim{
 			Place: at, Resident: w.resident, Credential: w.credential, Began: w.settled, Excused: t.Failed(at) || t.untimely[w.Office],
-			OutOfTime: t.ranOutOfTime(at) || w.setBack > hardStopOf(t.scenario, referendum)-recovery,
+			OutOfTime: t.ranOutOfTime(at) || max(w.setBack, w.uncalled) > hardStopOf(t.scenario, referendum)-recovery,
 			SentAway: slices.ContainsFunc(w.refusals, func(r refusal) bool {
 				return r.referendum == referendum && slices.Contains([]protocol.Code{protocol.Stranded, protocol.Closed, protocol.Unheard}, r.code)
 			}),

@@ -132,7 +132,7 @@ func (c *Checker) Testify(v *history.Voter) *Witness {
 	h := hearing{Checker: c, voter: v, findings: findings{scenario: c.scenario}, Witness: &Witness{
 		Office: v.Office, resident: v.Resident, credential: v.Credential, kind: v.Kind,
 		chosen: slices.Sorted(maps.Keys(v.Choices)), arrival: v.Arrival, began: v.Began, ended: v.Ended, settled: settled(v),
-		unanswered: v.Unanswered(c.scenario), uncalled: v.Uncalled, setBack: v.Uncalled,
+		unanswered: v.Unanswered(c.scenario), uncalled: v.Uncalled,
 	}}
 	for i := range v.Events {
 		h.hear(&v.Events[i])
