@@ -135,5 +135,6 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | `TestWhatAVoterCosts`, for the two villages | Limits of 92 and 244 messages, in place of 84 and 236 | A speed change that [slowed a failover](fewer-events.md#the-check) was taken out. The first was 95 before it | not yet |
 | `TestWhatAVoterCosts`; the planted bug `a join for a follower that is away`; the lie in both `TestLeaderCannotCloseEarly…` | Limits that allow one more sync and message for each group of joins; a leader that leaves out one follower; the same lie with seconds, so that it could count | [Every replica syncs each join](guestbook.md#the-check), and the leader picks no follower. A close without seconds changes nothing, however early | not yet |
 | `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | not yet |
+| The rehearsal's checker, for which only a failed dial showed that voters were kept out | Awaiting a turn shows that too, within the same spans. `TestAwaitingATurnExcusesOnlyWhatItCanCause` has the limits | A voter in the [waiting room](waiting-room.md) makes no dial. It had also excused leaving her behind once she stood in line, and a `cut-short` for the wait of any latecomer. [The check](waiting-room.md#the-check) took both back | a model that had not written the change, and then narrowed it |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
 | The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | not yet |

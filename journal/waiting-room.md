@@ -91,3 +91,19 @@ The room added about 6 kB to the page in parts. The scripts now lose their inden
 - A sudden surge puts 600 or more in hand before the first sheet is read. Most of the spare dials are theirs, and the office serves them at the gate's rate.
 - A voter who skips her enquiry has no keys until her turn, so she cannot prepare her ballots, and learns late that she has voted already.
 - The file has about 170 bytes for each full office. A file for each would show the town of a voter who waits.
+
+## The check
+
+A model that had not written the room tried to jam it. Only the rehearsals and the tests that are named were run. The rest was read.
+
+| Tried | Found | Done |
+| --- | --- | --- |
+| A lying leader, and a late billboard with a slow device | With a `last_call` under 4 min, either can hold a punctual voter past the close. No server has seen her, so she is on no list and the seal has no mark | Such a plan gets no room (`TestAPlanWithAShortLastCallHasNoWaitingRoom`). The rule is not the voter's, because rehearsals have a last call of 8 s and need a room |
+| The same with a longer `last_call`, several closing times, an extension or a reload | Nothing. She leaves the room 2 min before her earliest close, by a stopwatch, and a door dates her by her own word. But she then has those 2 min, and not 12, to ride out an outage that the office cannot see | |
+| A flood that strains the doors for a second in every 1, 3, 12 or 28, at an office with 20 voters a second | It opens the room, and voters waited for up to 6.5 s. No queue grew, since the leader pauses only while half its seats are taken | `TestAFloodInPulsesKeepsNoWaitingRoomShut`, in the simulator, which has no gate |
+| The rehearsal's checker | Any wait for a turn excused leaving that voter behind once she stood in line. Any latecomer's wait excused a `cut-short` | Both are taken back (`TestAwaitingATurnExcusesOnlyWhatItCanCause`) |
+| What the billboard's host learns | Each town's entry has an address of its own, so an organiser could have told the towns apart by the requests of the command and the package | They look only if all towns have the same one (`TestNoLookAtTheWaitingRoomShowsATown`). The page is the host's own program anyway |
+| | The looks still show about when a voter cast, and how long that took | [The manual](../docs/reference/voting.md) says so |
+
+A follower signs a sheet of any life, so a liar's sheet can hold those who have read it after the liar is switched off. The voter's own limit ends that too.
+Not tried: a flood of posts at the billboard, a real flood, a proxy, added doors and five replicas.

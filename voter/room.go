@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// RoomLook is the pause between two looks at the waiting room. It is the same in every town, and so shows no calm voter's.
+	// RoomLook is the pause between two looks at the waiting room. It is the same in every town.
 	RoomLook = 5 * time.Second
 	// CastLook takes its place just before and after Cast.
 	CastLook = time.Second
@@ -106,8 +106,8 @@ func (s *Session) LookEvery() time.Duration {
 }
 
 // takePlace decides for how long the voter heeds the room. A leader that lies could call nobody, so she turns
-// to the doors herself while that still leaves two of the longest ways back before the earliest close. Only
-// under a plan with hardly any time after last call must she rely on the office to stay open.
+// to the doors herself while that still leaves two of the longest ways back before the earliest close. No plan
+// with less time after last call gets a room. Only in a rehearsal, which is short, must she rely on the office to stay open.
 // One whom an earlier visit has dated may be more punctual than her turn shows, and does not wait at all.
 func (s *Session) takePlace() {
 	if s.wallet.Ticket.Lanes == 0 && !s.unsure {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/wire"
 )
@@ -18,6 +19,9 @@ import (
 const (
 	// FileName is that of the billboard's file, beside the voting page.
 	FileName = "turns"
+	// LeastLastCall is the shortest with which a plan gets a waiting room. No server sees a voter who awaits her turn, so nothing
+	// would show that a lying leader had held her past the close. With this much she leaves the room in time by her own clock.
+	LeastLastCall = 4 * timing.LongWait
 	// maxSheet is room for one signed sheet.
 	maxSheet = 1 << 10
 	// pinnedFor is how long the billboard keeps a sheet that no newer one follows.

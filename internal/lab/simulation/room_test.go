@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type hall struct {
 	*simulation.Simulation
 	billboard   room.Billboard
 	strainedFor time.Duration // from the opening
+	pulses      time.Duration // if set, the doors are also strained for the first second of each such span
 	dead        bool          // the billboard takes no sheets
 	wide        bool          // the links are not the limit
 	posts       int
@@ -36,9 +38,12 @@ type hallDoor struct {
 	host host.Host
 }
 
-func (d hallDoor) Strained() bool { return d.Now() < d.strainedFor }
-func (d hallDoor) Narrow() bool   { return !d.wide }
-func (hallDoor) Expect(_, _ int)  {}
+func (d hallDoor) Strained() bool {
+	return d.Now() < d.strainedFor || d.pulses > 0 && d.Now()%d.pulses < sec
+}
+
+func (d hallDoor) Narrow() bool  { return !d.wide }
+func (hallDoor) Expect(_, _ int) {}
 
 func (d hallDoor) Post(sheet []byte, posted func()) {
 	s, lastCall := protocol.FindSheet(d.Manifest, leaf, sheet, nil), d.Manifest.Mixing.LastCallBefore(d.Manifest.Referenda[0].Closes)
@@ -242,5 +247,36 @@ func TestAnOfficeThatWasFullForAMomentSoonServesAllItsVoters(t *testing.T) {
 	}
 	if expectSaved(t, h.Simulation, h.Voters); h.lastWait() == 0 || h.lastWait() > 14*sec+protocol.TurnSpread/2 {
 		t.Errorf("voters waited for their turn until %v", h.lastWait())
+	}
+}
+
+// A flood needs no credentials to strain the doors. It may cost a calm office's voters the spread of their turns, but no queue may grow.
+func TestAFloodInPulsesKeepsNoWaitingRoomShut(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{sec, 3 * sec, 12 * sec, 28 * sec} {
+		for _, wide := range []bool{false, true} {
+			t.Run(fmt.Sprint(every, wide), func(t *testing.T) {
+				t.Parallel()
+				h := newHall(t, 5*time.Minute, 10*time.Minute)
+				h.pulses, h.wide = every, wide
+				h.FillPool(leaf, sec, 2*sec)
+				first, watch := map[*simulation.Voter]time.Duration{}, h.Watch
+				h.Watch = func(v *simulation.Voter, p voter.Progress) {
+					if watch(v, p); first[v] == 0 {
+						first[v] = h.Now()
+					}
+				}
+				addHonest(h.Simulation, 1200, 4*sec, 64*sec)
+				expectSaved(t, h.Simulation, h.Voters)
+				var longest time.Duration
+				for v, until := range h.waited {
+					longest = max(longest, until-first[v])
+				}
+				t.Logf("%d waited, for at most %v", len(h.waited), longest)
+				if len(h.waited) == 0 || longest > 2*protocol.TurnSpread {
+					t.Errorf("%d voters awaited their turn, for up to %v", len(h.waited), longest)
+				}
+			})
+		}
 	}
 }

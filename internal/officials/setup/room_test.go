@@ -16,3 +16,19 @@ func TestThePagesAddressGivesEveryTownAWaitingRoom(t *testing.T) {
 		}
 	}
 }
+
+// Nobody sees a voter who awaits her turn, so she must be able to leave the room in good time without trusting anyone.
+func TestAPlanWithAShortLastCallHasNoWaitingRoom(t *testing.T) {
+	for lastCall, want := range map[string]bool{"8s": false, "3m59s": false, "4m": true} {
+		plan := strings.NewReplacer("paper_floor = 7", `page = "https://vote.example.org/"`, "[mixing]", "[mixing]\nlast_call = \""+lastCall+`"`).Replace(classedPlan)
+		m, err := classedCeremony(t).freeze(t, plan)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, office := range m.Offices {
+			if office.Municipal() && office.WaitingRoom != "" != want {
+				t.Errorf("with a last call of %s, %s has the waiting room %q", lastCall, office.ID, office.WaitingRoom)
+			}
+		}
+	}
+}
