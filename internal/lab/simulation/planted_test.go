@@ -302,10 +302,10 @@ var plantedBugs = []struct {
 		ballotboxDir + "order.go", "b.withdraw(voter, lane)", "if !BUG { @ }",
 	}}},
 	{"a card of one who has voted", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		"record/amendments.go", "!a.voted(place)", "(@ || BUG)",
+		"record/entitlements.go", "!a.voted(place)", "(@ || BUG)",
 	}}},
 	{"a card that is taken again", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		"record/amendments.go", "found && a.Entitled(place)", "(@ || BUG && a.Cause(place) == Paper && a.closed)",
+		"record/entitlements.go", "found && a.Entitled(place)", "(@ || BUG && a.Cause(place) == Paper && a.closed)",
 	}}},
 	{"a lodgement behind a card", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
 		ballotboxDir + "lodge.go", "b.EntitledIn(voter).Has(g.Lane)", "(@ || BUG && b.PaperIn(voter) != 0)",
@@ -314,11 +314,11 @@ var plantedBugs = []struct {
 		ballotboxDir + "order.go", "lanes &^= b.Spent(voter)", "if !BUG { @ }",
 	}}},
 	{"a departure that serves twice", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{
-		{ballotboxDir + "order.go", "b.amendments.arrived[order.Admit.Formerly()]", "@ && !BUG"},
-		{"record/amendments.go", "case a.arrived[admission.Formerly()]", "@ && !BUG"},
+		{ballotboxDir + "order.go", "b.orders.arrived[order.Admit.Formerly()]", "@ && !BUG"},
+		{"record/entitlements.go", "case a.arrived[admission.Formerly()]", "@ && !BUG"},
 	}},
 	{"a ballot of a class that has no vote", "TestStormWithClasses", lieWorks, []patch{{
-		"record/amendments.go", "a.lanesAt(place)&a.lane != 0", "@ || BUG",
+		"record/entitlements.go", "a.lanesAt(place)&a.lane != 0", "@ || BUG",
 	}}},
 	{"a return that has only reached the parent", "TestReturnsPassBy", "for the returns at P2", []patch{{
 		"internal/node/returns/courier.go", "position >= delivered", "@ && !BUG",
