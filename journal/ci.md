@@ -75,3 +75,9 @@ The longest lane beside the others is the race detector, where the tests of `vot
 
 `LONG_TESTS=1` adds the longest tests and most seeds, and CI sets it. The guides' tests took 889 s in all, of which five that wait for a close took about 350, and each of them linked the program anew.
 Even with a tenth of the seeds the simulations took 569 s on two cores, since they are hundreds of tests of a few seconds each. On fewer than four cores only 162 of those 557 now run. We have not yet timed the whole command on two cores.
+
+### Tests that share cores
+
+A run on another machine failed `TestTown` and the test of every fault, whose voters lagged by 2.8 and 1.0 s. In 0.10.0 the first had all 32 cores and the second a lane of its own, and the new layout had put both beside every other package on eight. The rehearsal's tests now follow the others, alone on those eight.
+
+`stale-line-note` may leave a fifth of its voters unserved. The rehearsal calls such a run void if its cores were over 90% busy, and the lanes that take idle time make them so. One run with 82% served failed in that way. So a scenario whose floor is under 95% no longer counts as light. No limit changed in either case.

@@ -65,6 +65,8 @@ var changedSinceTheLastRelease = []string{
 	"# line.takeExpected", "AppendList AppendU32\t# notices.encode",
 	// The entry of waiters has the same bytes, but one waiter now has functions of its own. The second is the encoder again.
 	"# ballotbox.readWaiters", "AppendList AppendU32\t# lodging.Append",
+	// A keeper's answer passes only between servers, and now says whether its link has a queue.
+	"AppendU64 AppendU64\t# keeper.Encode", "# keeper.readAnswer",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.

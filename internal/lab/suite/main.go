@@ -20,7 +20,7 @@ import (
 type options struct {
 	Names   []string `arg:"" optional:"" help:"Rehearse only these, such as faults/restore-unnoticed."`
 	Seed    *int64   `placeholder:"N" help:"Use this seed in place of each scenario's."`
-	Kind    string   `default:"all" enum:"all,light,heavy" help:"Rehearse only the light scenarios, which have up to four cores, or only the others."`
+	Kind    string   `default:"all" enum:"all,light,heavy" help:"Rehearse only the light scenarios, which have up to four cores and must serve nearly all, or only the others."`
 	Share   share    `default:"1/1" placeholder:"I/N" help:"Rehearse only share I of N, counted from 1."`
 	Table   string   `default:"scenarios/expected.csv" type:"existingfile" help:"The scenarios, and what must come of each."`
 	Program string   `default:"bin/referendum" type:"existingfile" help:"The program to rehearse."`

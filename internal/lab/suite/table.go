@@ -98,11 +98,12 @@ func named(trials []trial, names []string) (chosen []trial, _ error) {
 }
 
 // ofKind returns the "light" trials, the "heavy" ones, or "all". A light one leaves its cores idle for most of the time,
-// so CI runs it while the rest of the machine is busy.
+// so CI runs it while the rest of the machine is busy. It must also serve nearly all its voters, since a rehearsal that
+// leaves over a twentieth of them unserved on busy cores is void.
 func ofKind(trials []trial, kind string) []trial {
-	const lightCores = 4
+	const lightCores, lightServed = 4, 95
 	return slices.DeleteFunc(slices.Clone(trials), func(t trial) bool {
-		return kind != "all" && (kind == "light") != (t.cores <= lightCores && t.pinned == "" && !t.alone)
+		return kind != "all" && (kind == "light") != (t.cores <= lightCores && t.served >= lightServed && t.pinned == "" && !t.alone)
 	})
 }
 
