@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,6 +18,8 @@ const (
 	mostSounded, fewestSounded = 6, 3
 	// From twoNeeded peers on it waits for two, since one may be on this very machine.
 	twoNeeded = 5
+	// longestWay is a round trip by satellite. A link whose shortest is longer was made behind a queue.
+	longestWay = 700 * time.Millisecond
 	// soundingPoll is how often it looks for their acknowledgements.
 	soundingPoll = 25 * time.Millisecond
 )
@@ -75,8 +76,10 @@ func followQueue(ctx context.Context, sound func(atLeast func(time.Duration)) ti
 
 // A plumb is one peer's part in a sounding.
 type plumb struct {
-	conn   *peerConn
-	before pathState
+	conn    *peerConn
+	before  pathState
+	out     time.Duration // for so long its bytes were seen to be on their way
+	arrived bool
 }
 
 func (p plumb) hasEnded() bool { return p.conn.cause.Load() != nil }
@@ -89,7 +92,7 @@ func (p *Peers) plumb() (plumbs []plumb) {
 		for _, c := range conns {
 			isAsked := slices.ContainsFunc(plumbs, func(other plumb) bool { return other.conn.link == c.link })
 			if c.timed == inside && !c.link.bulk && !isAsked && len(plumbs) < mostSounded {
-				plumbs = append(plumbs, plumb{c, pathOf(c.tls.NetConn())})
+				plumbs = append(plumbs, plumb{conn: c, before: pathOf(c.tls.NetConn())})
 				c.sign()
 			}
 		}
@@ -104,33 +107,50 @@ func (p *Peers) sound(atLeast func(time.Duration)) time.Duration {
 	if len(plumbs) < fewestSounded {
 		return 0
 	}
-	// Without a queue, the nearest peers would be the first to acknowledge.
-	slices.SortFunc(plumbs, func(a, b plumb) int { return cmp.Compare(a.before.shortestTrip, b.before.shortestTrip) })
 	needed := 1 + len(plumbs)/twoNeeded
-	distance := plumbs[needed-1].before.shortestTrip
 	poll := time.NewTicker(soundingPoll)
 	defer poll.Stop()
 	for time.Since(began) < timing.SlowLinkPatience*timing.LinkPulse {
 		// A process that is held up looks late, so only the time until which the bytes were seen to be out counts.
-		stillOut := max(time.Since(began)-distance, 0)
+		stillOut := time.Since(began)
 		select {
 		case <-p.ctx.Done():
 			return 0
 		case <-poll.C:
 		}
-		if plumbs = slices.DeleteFunc(plumbs, plumb.hasEnded); len(plumbs) < needed {
-			return stillOut
-		}
-		arrived := 0
-		for _, each := range plumbs {
-			if pathOf(each.conn.tls.NetConn()).acknowledged > each.before.written+1 { // the kernel may count the dial as a byte
-				arrived++
+		plumbs = slices.DeleteFunc(plumbs, plumb.hasEnded)
+		for i := range plumbs {
+			if each := &plumbs[i]; !each.arrived {
+				each.out = stillOut
+				each.arrived = pathOf(each.conn.tls.NetConn()).acknowledged > each.before.written+1 // the kernel may count the dial as a byte
 			}
 		}
-		if arrived >= needed {
-			return stillOut
+		wait, isFinal := sharedWait(plumbs, needed)
+		if isFinal || len(plumbs) < needed {
+			return wait
 		}
-		atLeast(stillOut)
+		atLeast(wait)
 	}
 	return 0 // the link is down, which is no queue
+}
+
+// sharedWait returns the wait that the first needed plumbs to arrive have met, or until then the least that it can be.
+// Each is allowed its own peer's distance. Otherwise far peers would pass for a queue whenever a near one is slow.
+func sharedWait(plumbs []plumb, needed int) (wait time.Duration, isFinal bool) {
+	var arrived, pending []time.Duration
+	for _, each := range plumbs {
+		if wait := max(each.out-min(each.before.shortestTrip, longestWay), 0); each.arrived {
+			arrived = append(arrived, wait)
+		} else {
+			pending = append(pending, wait)
+		}
+	}
+	switch {
+	case len(arrived) >= needed:
+		slices.Sort(arrived)
+		return arrived[needed-1], true
+	case len(pending) > 0:
+		return slices.Min(pending), false
+	}
+	return 0, false
 }

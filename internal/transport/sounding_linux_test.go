@@ -64,6 +64,30 @@ func TestASoundingDoesNotWaitForSlowPeers(t *testing.T) {
 	}
 }
 
+func TestFarPeersDoNotPassForAQueue(t *testing.T) {
+	const far, queue = 600 * time.Millisecond, 2 * time.Second
+	out := func(trip, out time.Duration) plumb { return plumb{before: pathState{shortestTrip: trip}, out: out} }
+	in := func(trip, out time.Duration) plumb {
+		return plumb{before: pathState{shortestTrip: trip}, out: out, arrived: true}
+	}
+	for name, c := range map[string]struct {
+		plumbs  []plumb
+		wait    time.Duration
+		isFinal bool
+	}{
+		"a slow peer, before the far ones can answer": {[]plumb{in(0, 0), out(0, far), out(far, far)}, 0, false},
+		"a slow peer":                       {[]plumb{in(0, 0), out(0, far), in(far, far)}, 0, true},
+		"two slow peers":                    {[]plumb{out(0, far), out(0, far), in(far, far), in(far, far)}, 0, true},
+		"a queue that is still growing":     {[]plumb{out(0, queue), out(0, queue), out(far, queue)}, queue - far, false},
+		"a queue, and a peer behind it too": {[]plumb{in(0, 0), in(0, queue), out(far, queue)}, queue, true},
+		"links that were made behind it":    {[]plumb{in(queue, queue), in(queue, queue)}, queue - longestWay, true},
+	} {
+		if wait, isFinal := sharedWait(c.plumbs, 2); wait != c.wait || isFinal != c.isFinal {
+			t.Errorf("with %s it finds %v, and is done: %v", name, wait, isFinal)
+		}
+	}
+}
+
 func TestOnlyAQueueThatStandsIsReportedAndSoIsItsEnd(t *testing.T) {
 	const short, gap = timing.ShortQueue, timing.SoundingGap
 	for _, c := range []struct{ found, want []time.Duration }{

@@ -190,3 +190,25 @@ func TestASlowRelayIsPassedOverUntilItIsQuickAgain(t *testing.T) {
 		t.Error("it never had a run again")
 	}
 }
+
+// The other relays are sound, and only far away. The liar gives its keys at once, and never mixes.
+func TestAQuickRelayThatSpoilsItsRunsDoesNotGetThemAll(t *testing.T) {
+	t.Parallel()
+	const batches = 12
+	mixing := townMixing
+	mixing.Batch = mixing.Floor
+	s := busyTownMixedBy(t, 1, 2000, mixing, hours{0, time.Hour})
+	liar := relaysOf(s)[0]
+	each(relaysOf(s)[1:], func(m *world.Machine) { m.Lag = timing.LongQueue })
+	s.Drop = func(e world.Event) bool { return e.Peer == liar.ID && sent(protocol.TopicMix)(e) }
+	elsewhere := 0
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Peer != liar.ID && sent(protocol.TopicMix)(e) {
+			elsewhere++
+		}
+	})
+	voters := addHonest(s, batches*mixing.Batch, time.Second, 20*time.Second)
+	if passUntil(s, time.Minute); saved(s) != len(voters) || elsewhere < batches/2 {
+		t.Errorf("%d of %d voters have receipts, and the other relays had %d runs", saved(s), len(voters), elsewhere)
+	}
+}

@@ -73,6 +73,7 @@ func (r *run) await(topic protocol.Topic, body []byte, sent time.Duration) {
 			return
 		}
 		if now-sent >= timing.Stall {
+			r.faultRelay()
 			sent = now
 			n.toRelay(r.relay, topic, r.id, body)
 		}
@@ -105,6 +106,7 @@ func (r *run) spoilt(body []byte) {
 	if in.Done() != nil || !slices.ContainsFunc(slices.Collect(positions.All()), members.Has) {
 		return // it answers a request that has been replaced
 	}
+	r.faultRelay()
 	var request []byte
 	var err error
 	r.work(func() { request, err = r.shuffle.Shed(positions) }, func() { r.summed(request, err) })
@@ -143,6 +145,8 @@ func (r *run) mixed(reply []byte) {
 			r.distrust(err)
 			return
 		}
+		c := &r.n.relays[r.relay]
+		c.probation = max(c.probation-1, 0)
 		r.n.Box.Trust(&issue.Result)
 		r.end(Ended{Entry: entry, Members: r.positions()})
 	})
@@ -190,6 +194,8 @@ func (r *run) distrust(err error) {
 	r.void()
 }
 
+func (r *run) faultRelay() { r.n.relays[r.relay].probation = probationRuns }
+
 // abandon voids a run. One that is busy finds out when it is done.
 func (r *run) abandon() {
 	r.abandoned = true
@@ -200,6 +206,9 @@ func (r *run) abandon() {
 
 // void tells those who have answered that the run comes to nothing, and ends it.
 func (r *run) void() {
+	if r.sent || r.abandoned {
+		r.faultRelay()
+	}
 	end := Ended{Entry: ballotbox.VoidEntry(r.id), Void: true}
 	for _, v := range r.voters {
 		if r.shuffle.Members().Has(v.position) {

@@ -25,11 +25,16 @@ type relay struct {
 	late      bool // with it, so the others have been asked too
 	roundTrip time.Duration
 	lied      bool
+	probation int           // runs that it must mix without a hitch before another is passed over for it
 	slowUntil time.Duration // a long message to or from it is taken to be on its way
 	request   int           // bytes, of the last one to mix
 	slowSigns int           // since its last reply to a run
 	crawls    bool          // its last run, or the present one, has spent crawlSigns on the line
 }
+
+// probationRuns is a relay's probation after it has failed a run, held one up or left a voter out.
+// None of those can be blamed on it, so a liar could otherwise draw every run by giving its keys quickly.
+const probationRuns = 8
 
 // crawlSigns stand for about a second.
 const crawlSigns = int(time.Second / timing.SlowMessage)
@@ -47,7 +52,7 @@ func (n *Runner) stocked(i int) bool {
 func (n *Runner) slowRelay() time.Duration {
 	quickest := time.Hour
 	for i := range n.relays {
-		if n.stocked(i) {
+		if n.stocked(i) && n.relays[i].probation == 0 {
 			quickest = min(quickest, n.relays[i].roundTrip)
 		}
 	}

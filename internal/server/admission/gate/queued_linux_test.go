@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,25 @@ func TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone(t *testing.T) 
 			if time.Now().After(giveUp) {
 				t.Fatalf("behind a queue of %v it drops %v of the dials, want %v", step.queue, g.Report().Dropping, step.dropping)
 			}
+		}
+	}
+}
+
+// The close waits for those whom a door has turned away.
+func TestDialsThatAreDroppedForAQueueAreReported(t *testing.T) {
+	g := newGate(t, "127.0.0.1:0")
+	var reported atomic.Bool
+	g.config.Dropping = func() { reported.Store(true) }
+	g.Queued(time.Minute)
+	for giveUp := time.Now().Add(time.Minute); !reported.Load() || g.Report().Dropped.Network == 0; time.Sleep(tick) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("it reports %+v", g.Report())
+		}
+		if g.Report().Dropping == 0 {
+			continue
+		}
+		if conn, err := net.DialTimeout("tcp", g.Addr().String(), tick); err == nil {
+			_ = conn.Close()
 		}
 	}
 }
