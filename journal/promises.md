@@ -52,7 +52,7 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | `audit.TestDownloadResumesAfterACutAtAnyPoint`; `canvass.TestReturnsThatWereStuckInAnOfficeOverturnNothing` | [In 0.10.0](earlier-checks.md#tests-changed-with-the-last-fixes-to-archives-and-returns) | Tests changed with the last fixes to archives and returns | [a model that had not written the change](earlier-checks.md#each-eased-test-at-the-release-of-0100) |
 | `vault.TestADamagedLogShowsNoArchiveToBeCurrent`, `TestAnEntryBehindHarmlessDamageMustBeInTheArchive` | [In 0.10.0](earlier-checks.md#a-test-that-demanded-a-needless-refusal) | A test that demanded a needless refusal | [a model that had not written the change](earlier-checks.md#each-eased-test-at-the-release-of-0100) |
 | The oracle: twenty liars; The oracle: lost goodbyes; The oracle: feigned outages; The oracle: `cut-short`; a villager's short wait; `TestDownloadResumesAfterACutAtAnyPoint`; `TestReturnsThatWereStuckInAnOfficeOverturnNothing`; `TestADamagedLogShowsNoArchiveToBeCurrent`; `TestStorm`; the pinned layouts; the fake voter and office; Three marks that now have figures; all others | [In 0.10.0](earlier-checks.md#the-check-of-the-changes-since-829f7cf7) | The check of the changes since 829f7cf7 | [a model that had not written the change](earlier-checks.md#the-check-of-the-changes-since-829f7cf7) |
-| The planted bugs `a leader that logs no waiters` and `a new leader that misses nobody` | The first also takes out the guestbook, and the second quotes the line as it now reads. Their tests and expected failures are the same | The guestbook now hands in the joins that a leader has not logged, so the first bug alone does no harm | not yet |
+| The planted bugs `a leader that logs no waiters` and `a new leader that misses nobody` | The first also takes out the guestbook, and the second quotes the line as it now reads. Their tests and expected failures are the same | The guestbook now hands in the joins that a leader has not logged, so the first bug alone does no harm | a model that had not written the change |
 | `audit.TestOnlyTheTrueSplitOfASharedBoxPasses`, which was marked, and `TestTheSplitOfASharedBoxIsMarkedAsTheOfficesWord` | `TestTheAuditOfPaperPassesOnlyTheTrueSplitOfASharedBox` and `TestTheSplitOfASharedBoxIsTheOfficesWordUnderAnOlderManifest` | The first also demands that the true split passes. The note is now only for manifest 5. The fixture's hamlet now has the four paper voters that its returns always claimed | a model that had not written the change |
 | The fixtures that list held voters, in `audit/pool_test.go`, `audit/undecided_test.go` and `voter/verify_lodged_test.go` | The same, with the mark for a held ballot | Only marked voters count as dropped. The old fixture is now the case "listed without the mark", which must break a receipt | a model that had not written the change |
 | `audit.TestADesksOrdersMayBeSignedByASuccessor` | The same, with a stamp on the old key's order. Likewise the second recount's test of a new key that signs a replacement | Under manifest 6 such an order needs a stamp, and `TestAnOrderThatAReplacedOfficialSignedTooLateIsFound` demands that it fails without one. The check restored the demand, here and in `TestReplaceAnOfficial`, that the audit lists the order | a model that had not written the change |
@@ -132,9 +132,9 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | `replica.TestKeeperOnAThinLineHoldsUpNoEntry`; the case of two keepers in `TestKeeperThatHasLaggedCountsWhenAnotherFails` | `TestOneOfTwoKeepersThatOnlyLagsIsWaitedForUntilAnOrder`, with the same rate after the order; the same case, which no longer waits for its large entry first | Both demanded that an entry count at one keeper while the other only lags, which [can lose ballots](last-keeper.md) | a model that had not written the change |
 | The four marked tests of *office-and-keeper-lost-together* | `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, `TestEntryOutlivesTheRestoreOfTheOfficeOrOfItsLastKeeper` | [No rule can pass them](last-keeper.md#why-the-rest-has-no-fix), so what is left is a limit | a model that had not written the change |
 | `simulation.TestSlowVotersCannotPutOffTheHardStop` | The same with twelve seeds. Each must seal by the hard stop and mark it. A voter is refused as before, or saved with a whole floor, and some seed must save nobody | It rested on its seed. On unchanged code it failed with 9 of 16 seeds, in which a slow voter lodged in time, and [fewer messages](fewer-events.md) made its own seed one of those | a model that had not written the change, which added that no ballot may be saved that came after the hard stop |
-| `TestWhatAVoterCosts`, for the two villages | Limits of 92 and 244 messages, in place of 84 and 236 | A speed change that [slowed a failover](fewer-events.md#the-check) was taken out. The first was 95 before it | not yet |
-| `TestWhatAVoterCosts`; the planted bug `a join for a follower that is away`; the lie in both `TestLeaderCannotCloseEarly…` | Limits that allow one more sync and message for each group of joins; a leader that leaves out one follower; the same lie with seconds, so that it could count | [Every replica syncs each join](guestbook.md#the-check), and the leader picks no follower. A close without seconds changes nothing, however early | not yet |
-| `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | not yet |
+| `TestWhatAVoterCosts`, for the two villages | Limits of 92 and 244 messages, in place of 84 and 236 | A speed change that [slowed a failover](fewer-events.md#the-check) was taken out. The first was 95 before it | a model that had not written the change. The limits are looser, and within 2% of what is counted |
+| `TestWhatAVoterCosts`; the planted bug `a join for a follower that is away`; the lie in both `TestLeaderCannotCloseEarly…` | Limits that allow one more sync and message for each group of joins; a leader that leaves out one follower; the same lie with seconds, so that it could count | [Every replica syncs each join](guestbook.md#the-check), and the leader picks no follower. A close without seconds changes nothing, however early | a model that had not written the change. The limits are looser, and within 6% of what is counted. That on entries also rose, from 0.2 to 0.22, in the town with six keepers |
+| `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | a model that had not written the change |
 | The rehearsal's checker, for which only a failed dial showed that voters were kept out | Awaiting a turn shows that too, within the same spans. `TestAwaitingATurnExcusesOnlyWhatItCanCause` has the limits | A voter in the [waiting room](waiting-room.md) makes no dial. It had also excused leaving her behind once she stood in line, and a `cut-short` for the wait of any latecomer. [The check](waiting-room.md#the-check) took both back | a model that had not written the change, and then narrowed it |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
-| The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | not yet |
+| The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | a model that had not written the change. No test plays the two limits now, and [the guarantees](../docs/guarantees.md#what-one-liar-can-still-do) state both |
