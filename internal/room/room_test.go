@@ -11,6 +11,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
 	"referendum/protocol"
 )
 
@@ -74,6 +75,18 @@ func TestAFullOfficeKeepsItsSeatsFilledHoweverManyWait(t *testing.T) {
 		took, least := time.Duration(len(inHand))*Tick, 60*time.Second*time.Duration(m.perSecond)/capacity
 		if most := slices.Max(inHand[30*time.Second/Tick:]); most > 4*capacity || took > least*5/4 {
 			t.Errorf("at %d a second it had up to %d in hand after the onset, and took %v of at least %v", m.perSecond, most, took, least)
+		}
+	}
+}
+
+// Where the processors are the limit, a dial that is dropped costs next to nothing, so the gate alone keeps an office at its capacity.
+func TestARoomServesAsManyAsTheGateWhereProcessorsAreTheLimit(t *testing.T) {
+	known.Bug(t, "room-is-slower-than-the-gate", `it took \S+, and the gate`)
+	for _, perSecond := range []int{300, 720} {
+		inHand, _ := model{perSecond: perSecond}.play()
+		took, least := time.Duration(len(inHand))*Tick, 60*time.Second*time.Duration(perSecond)/capacity
+		if took > least*21/20 {
+			t.Errorf("at %d a second it took %v, and the gate %v", perSecond, took, least)
 		}
 	}
 }
