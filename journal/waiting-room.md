@@ -79,7 +79,7 @@ Seats follow the best rate because of a run with a city's three replicas on one 
 
 One pair of runs had a city's three replicas on a core with three busy loops, and 780 voters a second for 8 s. With the gate alone there was no backlog, and the p99 of the wait was 11 s. **With the room it was 25 s, at 219 voters a second.** That run's simulated voters lagged by 2.7 s before the room opened, so the two do not compare well. But its seats stayed at 300 while voters waited in line, since they followed one quick batch.
 
-Seats now follow the usual stay, and limit the runs only while the leader's links show that they are full. In the simulator, the waits after a moment of strain then end at 16 s in place of 23 s. **That change has not been rehearsed, and all rehearsals here are from before it.**
+Seats now follow the usual stay, and limit the runs only while the leader's links show that they are full. In the simulator, the waits after a moment of strain then end at 16 s in place of 23 s. The rehearsals above are from before that change. [The check](#the-check) rehearsed it, and **the room is still slower than the gate**.
 
 ### The page's weight
 
@@ -104,6 +104,25 @@ A model that had not written the room tried to jam it. Only the rehearsals and t
 | The rehearsal's checker | Any wait for a turn excused leaving that voter behind once she stood in line. Any latecomer's wait excused a `cut-short` | Both are taken back (`TestAwaitingATurnExcusesOnlyWhatItCanCause`) |
 | What the billboard's host learns | Each town's entry has an address of its own, so an organiser could have told the towns apart by the requests of the command and the package | They look only if all towns have the same one (`TestNoLookAtTheWaitingRoomShowsATown`). The page is the host's own program anyway |
 | | The looks still show about when a voter cast, and how long that took | [The manual](../docs/reference/voting.md) says so |
+| A leader that loses its majority and is elected again | It had posted none of its own sheets, so it had none to go on from, and called its whole queue at once | It keeps them (`TestALeaderThatIsElectedAgainGoesOnFromItsLastSheet`) |
 
 A follower signs a sheet of any life, so a liar's sheet can hold those who have read it after the liar is switched off. The voter's own limit ends that too.
 Not tried: a flood of posts at the billboard, a real flood, a proxy, added doors and five replicas.
+
+### Its rehearsals
+
+All are of 56fbd375 with seed 1, on four cores that tests shared at the lowest priority, and on a disk that they shared too. The runs marked * logged each tick.
+In the first three, the city's replicas had one core, and 780 voters a second came for 8 s, with the leader killed. The simulated voters lagged by 1.4 to 2.3 s in those.
+
+| Case | Served a second; in the worst ten | Wait, p50 and p99 | Dials | Mean sync |
+| --- | --- | --- | --- | --- |
+| Processors, the gate alone | 283; 248 | 7 s, 23 s | 3.73 | 153 ms |
+| Processors, with the room | 183; 96 | 24 s, 33 s | 2.92 | 63 ms |
+| The same* | 222; 143 | 16 s, 27 s | 2.48 | 137 ms |
+| `narrow-surge-3`, which the rehearsal called void | **65; 0** | 55 s, 124 s | 26.2 | 204 ms |
+| The same* | 145; 93 | 35 s, 58 s | 1.51 | 8 ms |
+| The same*, with two replicas paused from 30 to 42 s | 108; 0 | 55 s, 79 s | 3.08 | 2 ms |
+
+**Where processors are the limit the room loses**, which is now *room-is-slower-than-the-gate*. The ticks show why. A pause for strained doors lasts until the line is nearly empty, and those who are called then take seconds to arrive. Opening the room only for full links would not help, since a leader that is short of processors takes its links for full too.
+
+**The void run collapsed to the gate's rate, and 4,898 voters met the hard stop.** Its seal said so. Its disk stalled, and it had three elections and over 7 s without a leader. We have no ticks of it, so the cause is not known. Looking for it, we found the leader that forgot its own sheets.

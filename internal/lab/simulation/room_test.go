@@ -138,6 +138,36 @@ func TestANewLeaderGoesOnFromTheLastSheet(t *testing.T) {
 	}
 }
 
+// A leader posts none of its own sheets. If it forgot them, it would call its whole queue at once.
+func TestALeaderThatIsElectedAgainGoesOnFromItsLastSheet(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 5*time.Minute, 10*time.Minute)
+	h.strainedFor = time.Minute
+	h.FillPool(leaf, sec, 2*sec)
+	addHonest(h.Simulation, 1900, 4*sec, 10*sec)
+	h.Pass(10 * sec)
+	leader := h.Leader(leaf)
+	followers := slices.DeleteFunc(slices.Clone(h.Offices[leaf]), func(m *world.Machine) bool { return m == leader })
+	followers[0].Kill()
+	h.After(5*sec, followers[1].Isolate()) // its log is then the shorter one
+	h.Pass(4 * sec)
+	before := protocol.FindSheet(h.Manifest, leaf, h.billboard.File(h.Wall()), nil)
+	if h.Leader(leaf) != nil {
+		t.Fatal("the office still has a leader")
+	}
+	after := before
+	for after.At.Equal(before.At) && h.Now() < 30*sec {
+		h.Pass(room.Tick)
+		after = protocol.FindSheet(h.Manifest, leaf, h.billboard.File(h.Wall()), nil)
+	}
+	if h.Leader(leaf) != leader {
+		t.Fatal("another replica leads")
+	}
+	if want := before.LagAt(after.At.Sub(before.At)); after.At.Equal(before.At) || (after.Lag - want).Abs() > sec {
+		t.Errorf("%+v was followed by %+v, whose lag should be %v", before, after, want)
+	}
+}
+
 func TestASealSaysThatVotersMayBeLeftInTheWaitingRoom(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, sec, sec)

@@ -41,6 +41,9 @@ func (d *Door) takeCall(body []byte) {
 	if self.Replica != d.leader {
 		c.Sheet.Signatures = append(c.Sheet.Signatures, d.Signer.Statement(protocol.PurposeSheet, c.Sheet.Body).Signatures...)
 	} else if protocol.Confirmers(d.office()) > 1 {
+		if c.Rate > 0 { // its followers are getting the sheets out, and it may be elected again
+			d.posted = posted{sheet, c}
+		}
 		return
 	}
 	term := d.term
@@ -54,7 +57,7 @@ func (d *Door) takeCall(body []byte) {
 	})
 }
 
-// posted is the last sheet that the billboard has taken from a door.
+// posted is the last sheet that the billboard has taken from a door, or that its own replica has issued as leader.
 type posted struct {
 	sheet protocol.Sheet
 	call  Call
