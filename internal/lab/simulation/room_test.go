@@ -163,7 +163,7 @@ func TestALeaderThatIsElectedAgainGoesOnFromItsLastSheet(t *testing.T) {
 	if h.Leader(leaf) != leader {
 		t.Fatal("another replica leads")
 	}
-	if want := before.LagAt(after.At.Sub(before.At)); after.At.Equal(before.At) || (after.Lag - want).Abs() > sec {
+	if want := before.LagAt(after.At.Sub(before.At)); after.At.Equal(before.At) || (after.Lag-want).Abs() > sec {
 		t.Errorf("%+v was followed by %+v, whose lag should be %v", before, after, want)
 	}
 }
