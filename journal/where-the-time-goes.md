@@ -114,3 +114,18 @@ The run also showed two faults of the rehearsal, which are mended. A machine who
 2. **Let an overload end.** A slow machine should cost its own offices time, and they should recover once it does. Leaders could move off such a machine, and gates should open when the crowd has gone.
 3. **Shorten the close's tail,** since the embargo makes it everybody's: first the 24 s after a leader's death, then the last mix, then a close that misses its hard stop.
 4. Only then does less CPU for a voter shorten any wait on this hardware.
+
+# The second run
+
+## Its questions
+
+These too were written before any machine was borrowed. Since the first run, joins need no entries, a voter costs fewer messages, [a machine whose link is full gives way](slow-machines.md), and the close waits less.
+Each of those was measured on a few cores with made-up faults. The first run failed on its hosts' stolen time and on the tunnels' packets, and one machine has neither.
+
+1. Does the collapse end? That is, do slow machines still lose their towns' voters, and do they recover once the crowd has gone?
+2. What binds now: packets, processors, disks or waiting?
+3. Who holds the total back?
+4. Is every receipt in the total? The first run's audit did not finish.
+5. Are there punctual voters who are in no count, under a seal with no mark?
+
+There is one run, with the same scenario, the same 88 and 52 machines, and a seed that has not been used. Fewer machines could not be compared with the first run. It is reported whatever it shows.
