@@ -138,3 +138,4 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The rehearsal's checker, for which only a failed dial showed that voters were kept out | Awaiting a turn shows that too, within the same spans. `TestAwaitingATurnExcusesOnlyWhatItCanCause` has the limits | A voter in the [waiting room](waiting-room.md) makes no dial. It had also excused leaving her behind once she stood in line, and a `cut-short` for the wait of any latecomer. [The check](waiting-room.md#the-check) took both back | a model that had not written the change, and then narrowed it |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
 | The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | a model that had not written the change. No test plays the two limits now, and [the guarantees](../docs/guarantees.md#what-one-liar-can-still-do) state both |
+| `TestRestoreToAnyStepOfAShrinkingList`, which no release had | The same test, which empties keepers only if the office has gone on without them | Its [first form](spare-keepers.md#the-rule) could empty the only copies of an entry, which no promise covers | a model that had not written the change, by reading. The condition keeps 33 of 150 seeds from emptying any keeper. Neither form notices if a reading counts an emptied keeper |
