@@ -87,3 +87,20 @@ We first took the shut gates for the cause. It was the open ones.
 4. TCP fills any queue with copies of logs while the link is too slow for them. Nothing bounds that yet.
 5. The rehearsal cannot make such a queue by itself, so CI has no scenario for it.
 6. The capital's backlog after its failover, and the dials between servers at the close, were not traced.
+
+## The check
+
+A model that had not written the change read it, and found two faults. The runs above were made before both fixes, and were not repeated.
+
+- **A relay that was merely quick drew every run.** It gave its keys at once and never mixed, while the others were 0.4 s away. In the simulator it got all 20 runs, and the voters had to lodge. No ballot was lost. Now no relay is passed over for one that has failed or held up one of its last eight runs, or left a voter out (`TestAQuickRelayThatSpoilsItsRunsDoesNotGetThemAll`). A quick relay that mixes each run within 1.5 s still gets them all.
+- **Far peers passed for a queue,** whenever one peer in the office was slow. A sounding took off the distance of the nearest peers, although far ones had answered. At 0.6 s from the other offices, both sound doors would have dropped most dials. Each peer is now allowed its own distance, up to 0.7 s (`TestFarPeersDoNotPassForAQueue`). That was found by reading, and the test has made-up times. The price is that a link which was made behind a queue hides up to 0.7 s of it.
+
+A test with real sockets shows that dials which are dropped for a queue are reported as turned away. The rest was only read, and no whole server was run.
+
+| Question | Answer |
+| --- | --- |
+| Whom does a sounding reach? | Only replicas to which a link is open. It dials nobody, and an idle replica has no new timer |
+| Can a liar or a starved process show a queue? | A liar holds up only its own acknowledgements. Time in which the process stood still does not count |
+| Is a dead link noticed as soon? | Yes, if its round trip was under a quarter of a second. A slower one gets four round trips more, and 20 s at most |
+| Does an entry count with fewer keepers? | No. The rule is untouched |
+| What if every door has a queue of 0.7 s from another cause? | Each lets one dial in 32 through, however few voters there are. Nobody has measured what that does to a village |
