@@ -21,6 +21,46 @@ The rule is that only a voter who is heard shows that voters can reach the offic
 
 It adds the mark, and serves nobody more: a report never holds the doors past the default closing time. `faint_signs_test.go` has each sign, with and without a failover.
 
-It also makes up for part of what a shorter patience takes away. A town with five voters a second used to have dozens in line, and now has about five who are lodging. An outage then counts as `reported` more often than as `cut-off`, and only the latter keeps the doors open until the hard stop. So in such a town an outage of 12 to 22 minutes can now end with a mark, where the voters would have been served. We did not measure how often.
+It also makes up for part of what a shorter patience takes away. A town with five voters a second used to have dozens in line, and now has about five who are lodging. An outage then counts as `reported` more often than as `cut-off`, and only the latter keeps the doors open until the hard stop. So in such a town an outage of 12 to 22 minutes could end with a mark, where the voters would have been served. [The check](#the-check) has measured that, and mended most of it.
 
 No older sign became needless, since plans with short times still depend on them. All the marked tests of the known issue have 8 s after last call, so all still fail, and the issue stays for such plans. Three of them have no sign at all, and show the [limit](two-runs.md#the-two-limits).
+
+## The check
+
+A model that had not written the change found three faults, and each has a test in `faint_signs_test.go`.
+
+**Needless marks.** An office notices a dropout seconds after she has gone, and took her for its last news although others had got through since. A loss now counts only if nobody has been heard since it happened. `TestOrdinaryEvenings` has the worst calm evening: voters come until last call and nobody after it, and the packets of 2% stop for good. Each cell has 100 seeds, and no close was late.
+
+| Voters a second | Marked before | Marked now |
+| --- | --- | --- |
+| 1 | 6 | 1 |
+| 5 | 23 | 7 |
+
+So a federation of many towns should expect some marks on a calm evening. One latecomer who gets through ends the doubt of a faint sign. No mark makes a question undecided. A first form of this measurement lost 5% of the voters, and broke off wherever a town had not sealed on time, before the change as after it.
+
+**A lost mark.** A new leader dropped the sign if the last voter had been heard over a minute before last call. It now goes on with it. A sign is still lost if the leader fails before it has noticed, or before that minute.
+
+**Lost votes.** These are 150 towns of `TestLongOutages -in-towns`, with the default times. In 100 villages the patience made no difference.
+
+| Patience | Punctual voters unserved | Seeds worse, and better | Seeds with a loss and no mark |
+| --- | --- | --- | --- |
+| 10 s | 965 | | 8 |
+| 3.5 s | 550 | 2, 10 | 10 |
+| **3.5 s, and a busy office that stops dead waits** | **459** | **2, 14** | **10** |
+
+The shorter patience serves more, since fewer are in line behind a proxy that fails. But seed 95 lost 48 voters whom 10 s had served, and the new rule serves them. Still worse are seed 119, which loses one voter to an outage with no sign, and seed 135, which loses eight in place of six. In seed 81 the loss is halved and the mark is gone, since the power fails before the sign is noticed. The first row is today's code with 0.10.0's patience, and not that release.
+
+The price of the rule is a total that waits for the hard stop if a rush ends before last call, its last voter's packets stop, and nobody else comes.
+
+**New seeds,** all with a patience of 3.5 s, and before these fixes.
+
+| Random closes | Played | Failed |
+| --- | --- | --- |
+| Villages from 11000001 | 390 | 11000065 closes 23 s late. A door that flaps kept a slow voter out for 9 s, and she tells of the lull. The wait is right, but the oracle knows no outage for that fault. It is left as it is |
+| Villages from 12000001, with the default times | 230 | In 12000124 one liar ends a lull, and the seal has a mark. It is marked as *three-voters-feign-a-blackout* |
+| Towns from 13000001 | 100 | 13000071 loses the one voter whom a failed proxy has cut off. It is marked as *outage-without-a-trace* |
+| Towns from 14000001, with the default times | 150 | None |
+
+All three fail with a patience of 10 s too. Village 9000848 is now marked as *lost-goodbyes-pass-for-a-blackout*.
+
+After the fixes we played 300 villages from 15000001, and with the default times 150 villages from 16000001 and 100 towns from 17000001. Towns 17000030 and 17000035 close a second question about 40 s late, and did so before the fixes. Each has forty liars, and its seal lists the `cut-off` that twenty can feign. That is a [limit](two-runs.md#the-two-limits), which the oracle does not excuse with the default times.

@@ -59,7 +59,7 @@ On two earlier seeds the shortlist of four took the total from 1.46 and 1.48 s t
 
 A town turns to its two spares only once two recorders have answered, and the others have had as long again. A fixed pause would not do: with 50 towns on the four cores the records took about a second, and the mixer's first pause is half of that. In that run a lane still got only 4.1 records of its batch and 4.5 of its closing, and the total took 3.2 s. The price is 250 ms when one of the four fails, where it used to cost nothing.
 
-Recorders used to offer each batch to all others, from every replica, which is 90 messages. Now their leaders offer it to the holders. So two keepers that hold no key may never learn of a batch. If all four that did are lost, `recover` finds no record to compare with.
+Recorders used to offer each batch to all others, from every replica, which is 90 messages. Now their leaders offer it to the holders. That left two keepers ignorant of a batch, which [the check](#the-check) has mended.
 
 | What failed | Result |
 | --- | --- |
@@ -77,3 +77,17 @@ To refuse those who join after the closing time would bring the city's close to 
 **At full size, packets.** The links were already losing them before the close, and the last mix took 3.5 s at the median. Once the embargo was over, nine provinces in ten had their totals in 0.6 s.
 
 Not built, and each worth 20 to 40 ms by the distances: showing a batch without asking first who is there, asking for the share along with the record, and sealing while the opening is being logged.
+
+## The check
+
+A model that had not written these changes read them, and aimed tests at them.
+
+| Find | Test | Now |
+| --- | --- | --- |
+| With a short last call, the doors can still expect a slow voter after the closing time, as when a server has a new key. A stall of 3 s then was skipped, and she lost her vote. The rule gave no mark for it | `TestAStallCountsWhileTheDoorsStillExpectASlowVoter` | Trouble is skipped only once the doors have said that nobody is on the way |
+| Those who went with a voter who has just come back are awaited for longer than their own time. A stall in that wait was not made up to them. By reading, the same held for the other votes of a page | The last script of `line/testdata/returns.txt` | Both get the way back |
+| A spare recorder never learnt of a batch. Nor did a holder whose replica of the leaders' number was dead. So `recover` had fewer records to compare with than before | `TestEveryRecorderLearnsOfEveryBatch` | After 15 s every replica offers the batch to all recorders. It used to be 3 s, which the totals of a large federation outlast. A batch thus costs six entries again, two of them late |
+
+The two recounts gave the same times for 100,000 random lists, and a leader's own times were never earlier than an auditor's. Both accept a close after a stall behind shut doors, and refuse four that come too early beside one. An auditor cannot see whom a leader awaited, or that it was new, so it now accepts any close after such a stall. On real processes, two towns that were paused for 1.2 s just after the closing time waited for their dropouts, and both recounts passed.
+
+We found nothing by reading in the shortlist itself, in the followers' offers, in `line/goodbyes.go`, or in the oracle's `passesForAStraggler`. No `recover` was run.

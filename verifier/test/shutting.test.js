@@ -21,11 +21,21 @@ if (version >= 6) {
     "an outage that is made up": evening(32, `last-voter ${second(9)}\n${down}`),
     "one that lasts until the hard stop": evening(62, interrupted("cut-off", 0, 62), mark),
     "a cut that meets only latecomers": evening(9, interrupted("cut-off", 2, 9)),
+    "a stall behind shut doors": evening(4, interrupted("down", 2.5, 4)),
+    "one behind doors that an outage had kept open": evening(34, down + interrupted("down", 32.5, 34)),
   })) {
     test(name, (t) => void bothSay(written(t, publish(story)), 0));
   }
   lie("a close before the closing time", /TOWN.*had to stay open|TOWN.*before the rule/, evening(1, ""));
   lie("a close a second too early", /TOWN.*had to stay open|TOWN.*before the rule/, evening(31, down, mark));
+  for (const [name, story] of Object.entries({
+    "a stall from the closing time on": evening(4, interrupted("down", 2, 4), mark),
+    "a stall in the way back from an outage": evening(34, down + interrupted("down", 32, 34), mark),
+    "a full door behind shut doors": evening(4, interrupted("full", 3, 4), mark),
+    "a stall and then a full door": evening(5, interrupted("down", 3, 4) + interrupted("full", 5, 5), mark),
+  })) {
+    lie(`a close just after ${name}`, /TOWN.*had to stay open|TOWN.*before the rule/, story);
+  }
   lie("an outage until the hard stop, and no mark", /TOWN.*does not say so/, evening(62, interrupted("cut-off", 0, 62)));
   lie("a voter after the close", /TOWN.*after its close/, evening(2, `last-voter ${second(3)}\n`));
   lie("an interruption that ends before it begins", /TOWN.*end before they begin/, evening(62, interrupted("down", 4, 1)));

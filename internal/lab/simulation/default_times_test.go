@@ -31,12 +31,14 @@ func expectDown(t *testing.T, s *simulation.Simulation, within time.Duration, o 
 // Each seed is played once, to save time.
 func TestRandomVillageCloseWithDefaultTimes(t *testing.T) {
 	t.Parallel()
-	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
-		x := drawVillage(seed)
-		x.LastCall, x.Overtime, x.Extension, x.Stay = defaultLastCall, defaultOvertime, 0, seed%2 == 0
-		x.Unexcused = true
-		randomClose(t, seed, x)
-	})
+	closeSeeds.Each(t, closeVillageByDefault)
+}
+
+func closeVillageByDefault(t *testing.T, seed uint64) {
+	x := drawVillage(seed)
+	x.LastCall, x.Overtime, x.Extension, x.Stay = defaultLastCall, defaultOvertime, 0, seed%2 == 0
+	x.Unexcused = true
+	randomClose(t, seed, x)
 }
 
 // These are the faults of TestRandomClose. The default patience leaves few voters in line for an outage to cut off.

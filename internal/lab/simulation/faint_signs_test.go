@@ -157,26 +157,53 @@ func TestAFailoverKeepsAFaintSignFromBeforeTheEvening(t *testing.T) {
 	}
 }
 
+// Five come each second, and the default patience has each lodge at once. So the outage cuts off only one, and it outlasts the closing time.
+func TestABusyTownThatStopsDeadWaitsForItsVoters(t *testing.T) {
+	t.Parallel()
+	for _, failsOver := range []bool{false, true} {
+		t.Run(fmt.Sprint(failsOver), func(t *testing.T) {
+			t.Parallel()
+			mixing := townMixing
+			mixing.LastCall, mixing.Patience = defaultLastCall, defaultPatience
+			s := townMixedBy(t, 1, 400, mixing, hours{0, defaultCloses})
+			s.FillPool(leaf, 0, sec)
+			for at := 3 * sec; at < townLastCall; at += sec / 5 {
+				if at < faintFails-sec || at > faintFails {
+					arriving(s, at, 20*time.Millisecond)
+				}
+			}
+			arriving(s, faintFails-180*time.Millisecond, 100*time.Millisecond)
+			cutVoters(s, faintFails, defaultCloses+time.Minute)
+			if failsOver {
+				failOver(s, townLastCall+time.Minute)
+			}
+			s.Pass(defaultCloses + time.Minute)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}
+
 var ordinaryEvenings = flag.Bool("ordinary-evenings", false, "play TestOrdinaryEvenings")
 
 // TestOrdinaryEvenings is the measurement of journal/faint-signs.md. Voters come until last call, and nobody after it. The
-// packets of one in twenty stop for good while she votes, and nothing else goes wrong. It logs whether the seal has a mark.
+// packets of one in fifty stop for good while she votes, and nothing else goes wrong. It logs whether the seal has a mark.
 func TestOrdinaryEvenings(t *testing.T) {
 	if !*ordinaryEvenings {
 		t.Skip("it needs -ordinary-evenings")
 	}
 	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
 		mixing := townMixing
-		mixing.LastCall, mixing.Patience = 2*time.Minute, defaultPatience
+		mixing.LastCall, mixing.Overtime, mixing.Patience = 2*time.Minute, 30*sec, defaultPatience
 		s := townMixedBy(t, seed, 400, mixing, hours{0, townLastCall + mixing.LastCall})
 		s.FillPool(leaf, 0, sec)
 		perSecond := []int{1, 5}[seed%2]
 		for _, v := range addHonest(s, 10*perSecond, townLastCall-10*sec, townLastCall) {
-			if s.Chance(0.05) {
+			if s.Chance(0.02) {
 				s.After(v.Arrives+s.Between(3*v.RoundTrip/2, 3*v.RoundTrip), func() { s.CutVoter(v.Number) })
 			}
 		}
-		s.Pass(townLastCall + mixing.LastCall + 3*sec)
-		t.Logf("EVENING seed=%d per-second=%d marked=%t %v", seed, perSecond, s.Seal(leaf, 0).IsMarked(), s.Seal(leaf, 0).Evening.Since(federationtest.Opens))
+		s.Pass(townLastCall + mixing.LastCall + mixing.Overtime + 3*sec)
+		seal := s.Seal(leaf, 0)
+		t.Logf("EVENING seed=%d per-second=%d marked=%t late=%v %v", seed, perSecond, seal.IsMarked(), closedAfter(s, townLastCall+mixing.LastCall), seal.Evening.Since(federationtest.Opens))
 	})
 }

@@ -14,6 +14,20 @@ func TestAVillageWaitsForTwoWhoAreCutOff(t *testing.T) {
 	closeBothWays(t, 3000594, drawVillage(3000594))
 }
 
+// She is on a slow line, and the only one whose connection the failed proxy has ended.
+func TestATownWaitsForOneWhoIsCutOff(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=1\(voter \d+\)\]`)
+	t.Parallel()
+	closeBothWays(t, 13000071, drawSetting(13000071, false))
+}
+
+// He comes just before the closing time, and says that he has tried since before last call.
+func TestOneLiarWhoEndsALullPutsNoSealInDoubt(t *testing.T) {
+	known.Bug(t, "three-voters-feign-a-blackout", `breaches=\[q1:falsely-cut-short\]`)
+	t.Parallel()
+	closeVillageByDefault(t, 12000124)
+}
+
 func TestALiarAddsNoSecondWayBackAfterAFailover(t *testing.T) {
 	t.Parallel()
 	closeBothWays(t, 3001400, drawVillage(3001400))

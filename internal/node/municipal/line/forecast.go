@@ -44,6 +44,12 @@ func (f *forecast) rate(now time.Time) (rate float64) {
 	return rate
 }
 
+// countSince returns how many of the remembered arrivals are from some time on.
+func (f *forecast) countSince(t time.Time) int {
+	older, _ := slices.BinarySearchFunc(f.times, t, time.Time.Compare)
+	return len(f.times) - older
+}
+
 // A burst is the fewest arrivals that a rate is taken from. So few are often close together by
 // chance, so only a part of their rate is believed. That still notices a crowd after a lull.
 const burst, burstBelieved = 8, 0.25
@@ -58,11 +64,11 @@ const crowd = 2 * burst
 // ceiling returns the highest rate that is believed. With 3 arrivals in the last 2 s it is 2 a second, since a fourth
 // may be just about to come. It is never below the believed part of the rate of the densest crowd that is remembered.
 func (f *forecast) ceiling(now time.Time) float64 {
-	older, _ := slices.BinarySearchFunc(f.times, now.Add(-lately), time.Time.Compare)
-	if older == 0 { // it does not remember so far back
+	recent := f.countSince(now.Add(-lately))
+	if recent == len(f.times) { // it does not remember so far back
 		return math.Inf(1)
 	}
-	rate := float64(len(f.times)-older+1) / lately.Seconds()
+	rate := float64(recent+1) / lately.Seconds()
 	for last := crowd - 1; last < len(f.times); last++ {
 		rate = max(rate, burstBelieved*(crowd-1)/max(f.times[last].Sub(f.times[last-crowd+1]), time.Millisecond).Seconds())
 	}

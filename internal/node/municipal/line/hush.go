@@ -1,7 +1,6 @@
 package line
 
 import (
-	"slices"
 	"time"
 
 	"referendum/internal/shutting"
@@ -17,6 +16,7 @@ type hush struct {
 	since  time.Duration // when that voter sent her frame, on the host's clock
 	missed map[int]int
 	weight int
+	cutOff bool // it is too sudden to be a mere report
 }
 
 // A hush of this weight is an interruption. One voter who hangs up or falls silent weighs half of it, since calm evenings
@@ -42,6 +42,18 @@ func (l *Line) missInHush(v *voter, how ending) {
 		h.missed = map[int]int{}
 	}
 	h.weight, h.missed[v.index], l.stale = h.weight+weight-h.missed[v.index], weight, true
+	h.cutOff = h.cutOff || how == stopped && l.stoppedDead()
+}
+
+// rush is the span in which a floor of arrivals make an office busy.
+const rush = 10 * time.Second
+
+// stoppedDead reports whether the office was busy until the hush began, and that was before a last call. With a short patience
+// few of its voters are in line for an outage to cut off. Those who have just got through show it in their place, and are too many to feign.
+func (l *Line) stoppedDead() bool {
+	spoke, arrivals := l.evening.spoke, &l.prospects.arrivals
+	isBusy := arrivals.countSince(l.steadyTime().Add(spoke-rush-l.Host.Now())) >= tooManyToFeign
+	return isBusy && !arrivals.ofTest && l.calledBy(l.timeOf(spoke), l.hours.opened&^l.Box.Closed()) != 0
 }
 
 // goneBy returns the latest time at which an outage can have begun that explains a loss. The office may learn of that seconds later.
@@ -58,7 +70,9 @@ func (l *Line) goneBy(v *voter, how ending) time.Duration {
 
 // noteHush enters the interruption that the hush is, if it is one.
 func (l *Line) noteHush() {
-	if l.blackout.hush.weight >= suspectHush {
+	if h := &l.blackout.hush; h.cutOff {
+		l.interrupt(shutting.CutOff, l.evening.spoke)
+	} else if h.weight >= suspectHush {
 		l.interrupt(shutting.Reported, l.evening.spoke)
 	}
 }
@@ -69,17 +83,16 @@ func (l *Line) endHush(v *voter) {
 	l.blackout.hush = hush{since: max(l.blackout.hush.since, l.Host.Now()-v.pace.RoundTrip/2)}
 }
 
-// inheritHush goes on with a report that began by the last leader's last voter, and outlasted her.
+// inheritHush goes on with a report or a cut that began by the last leader's last voter, and outlasted her.
 func (l *Line) inheritHush(e record.Evening) {
 	heardBy := e.LastVoter
 	if heardBy.IsZero() { // a pulse has no voter from before the evening
 		heardBy = l.watchedFrom(l.office.Lanes() &^ l.Box.Closed())
 	}
-	at := slices.IndexFunc(e.Interruptions, func(i record.Interruption) bool {
-		return i.Cause == shutting.Reported && !i.From.After(heardBy) && i.To.Sub(heardBy) >= shutOut
-	})
-	if at >= 0 && l.believesFaintSigns() {
-		l.blackout.hush.weight = suspectHush
-		l.evening.spoke = max(l.evening.spoke, min(l.steadyOf(e.Interruptions[at].From), l.Host.Now()))
+	for _, i := range e.Interruptions {
+		if h := &l.blackout.hush; l.believesFaintSigns() && !i.Cause.IsKnown() && !i.From.After(heardBy) && i.To.Sub(heardBy) >= shutOut {
+			h.weight, h.cutOff = suspectHush, h.cutOff || i.Cause == shutting.CutOff
+			l.evening.spoke = max(l.evening.spoke, min(l.steadyOf(i.From), l.Host.Now()))
+		}
 	}
 }
