@@ -1,6 +1,6 @@
 # The scripts of old bugs, run on 0.11.0
 
-Each of these scripts showed a bug of 0.7.0, 0.8.0, 0.9.0 or 0.10.0 on real processes. They are not in this repository. A model that had not written the fixes ran them on 849e8948, and traced each that did not pass. Twenty of those of 0.7.0 have passed only on the earlier 9353c82b, for lack of time.
+Each of these scripts showed a bug of 0.7.0, 0.8.0, 0.9.0 or 0.10.0 on real processes. They are not in this repository. A model that had not written the fixes ran them on 849e8948, and traced each that did not pass. Nineteen of those of 0.7.0 have passed only on the earlier 9353c82b, for lack of time.
 
 **One bug had come back in a new form, and is fixed.** No script that passed on 0.10.0 shows its bug now.
 
@@ -23,7 +23,7 @@ The two scripts about an undelivered seal showed this by failing to set up. The 
 
 | Scripts | Cause |
 | --- | --- |
-| `k12-punctual-voter-is-dated-late`, `k16-restart-says-cut-short`, `mixing-floods-a-thin-uplink`, `record-never-finishes`, `second-address-never-tried`, `proxy-loses-replicas-in-a-rush`, and twelve more of 0.7.0 that ran beside CI | They could not set up on too few or too busy cores |
+| `k12-punctual-voter-is-dated-late`, `k16-restart-says-cut-short`, `mixing-floods-a-thin-uplink`, `record-never-finishes`, `second-address-never-tried`, `proxy-loses-replicas-in-a-rush`, and thirteen more of 0.7.0 that ran beside CI | They could not set up, or ran out of time, on too few or too busy cores |
 | `page-full` | It failed beside about ten other scripts on three cores, where 6,407 of 15,000 readers waited over 3 s. With those cores to itself the longest wait was 0.1 s |
 | `held-websocket-gets-no-advice` | The committed client of the page was older than the fix. It passes with a client that is built anew |
 | `letter-language` | It was first run on a commit from before its fix |
