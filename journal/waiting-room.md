@@ -111,7 +111,7 @@ Not tried: a flood of posts at the billboard, a real flood, a proxy, added doors
 
 ### Its rehearsals
 
-All are of 56fbd375 with seed 1, on four cores that tests shared at the lowest priority, and on a disk that they shared too. The runs marked * logged each tick.
+All but the last are of 56fbd375. All have seed 1, and ran on four cores that tests shared at the lowest priority, and on a disk that they shared too. The runs marked * logged each tick.
 In the first three, the city's replicas had one core, and 780 voters a second came for 8 s, with the leader killed. The simulated voters lagged by 1.4 to 2.3 s in those.
 
 | Case | Served a second; in the worst ten | Wait, p50 and p99 | Dials | Mean sync |
@@ -122,6 +122,7 @@ In the first three, the city's replicas had one core, and 780 voters a second ca
 | `narrow-surge-3`, which the rehearsal called void | **65; 0** | 55 s, 124 s | 26.2 | 204 ms |
 | The same* | 145; 93 | 35 s, 58 s | 1.51 | 8 ms |
 | The same*, with two replicas paused from 30 to 42 s | 108; 0 | 55 s, 79 s | 3.08 | 2 ms |
+| `narrow-surge-3` with the fixes above, at 31888610 | 135; 107 | 37 s, 62 s | 1.55 | 3 ms |
 
 **Where processors are the limit the room loses**, which is now *room-is-slower-than-the-gate*. The ticks show why. A pause for strained doors lasts until the line is nearly empty, and those who are called then take seconds to arrive. Opening the room only for full links would not help, since a leader that is short of processors takes its links for full too.
 
