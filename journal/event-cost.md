@@ -79,3 +79,13 @@ The loss came afterwards. Voters who are turned away pause for up to 30 s, and t
 We did not trace those voters, but that points to calling them when there is room, and not to making a voter cheaper.
 
 A copy of `faults/overload-32` had 300 voters a second for that one core. It served all who stayed, at 84 a second during the backlog, with no election and 2 void runs of 49. Each is one run, and neither copy reproduced a steep fall.
+
+## The check
+
+A model that had not written these changes read those to the links, the handshakes and the check of a join, and found no fault.
+
+- It sent long records through a socket in writes of 1 to 536 bytes, with packets of 296 bytes and receive buffers down to the kernel's least. The reader woke every time, and a deadline ended its wait for half a record. That was on one kernel only.
+- A door skips the check of a join only if its bytes equal those that admission has checked, on the same connection.
+- A handshake never waits for one of the kept goroutines, since another is started whenever none is idle.
+
+The missing signs of life were only read, and not tried on a line that is cut just after an answer.

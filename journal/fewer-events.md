@@ -113,3 +113,12 @@ Messages now stand in for calls only while some call has been answered in the la
 **The old test of the hard stop was wrong.** Release 0.10.0 fails it with 11 of 12 seeds, and passes only with the one that it had. The new one now also demands that each saved ballot had reached a door by the hard stop.
 
 One false report is found in every place among up to 18 (`TestOneFalseReportIsFoundAmongAnyNumber`). Reading found no fault in the shared notes, the dropped appends, the timers or the remembered clocks.
+
+`silence.json` was cut to four towns with 50 voters a second each, and ran in turn with 0.10.0 on four cores of a busy machine. These are the values of `service_faulted_s.p99`.
+
+| Seed | 0.10.0 | This release |
+| --- | --- | --- |
+| 1 and 2, while other jobs shared those cores, and before the mends above | 2.32 s, 1.54 s | 1.29 s, 3.53 s |
+| 4, 5 and 6 | 1.77 s, 1.59 s, 1.26 s | 1.56 s, 1.82 s, 1.22 s |
+
+The cores were full in the run of 3.53 s. So few runs show no difference. In the run of 1.82 s, six voters lodged late and took up to 4.7 s, which we did not trace.
