@@ -157,6 +157,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
 | [old-bugs-again](old-bugs-again.md) | The scripts of earlier releases' bugs, run on 0.11.0 | Current |
 | [release-check](release-check.md) | The recorded votes, scripts and rehearsals on the final code of 0.10.0 | Current |
+| [independent-check](independent-check.md) | Recorded votes of 0.11.0 under faults, held against each promise | Current |
 | [upkeep-check](upkeep-check.md) | Amendments, replaced officials, restarts and the test under faults on real processes, and how often each promise was checked | Current |
 | [lodging-rehearsal](lodging-rehearsal.md) | Checking lodged ballots, and what the scenarios found | Current |
 | [two-copies](two-copies.md) | Two keeper offices for each entry, and a reading at every start | Current |
