@@ -7,7 +7,7 @@ A model that had not written the code listed the promises, recorded real clients
 
 Each server is an unchanged `referendum serve` in a network namespace of its own. The voters use the package `voter` or the command `vote`, and officials use their own commands.
 The checker is written from `docs/` alone, and shares no code with the product. It reads the sealed logs, checks signatures and roots, opens each ballot with its voter's seed, and counts again. It judges `audit`, `archive`, `results`, `verify` and the second verifier, and believes none of them.
-It is the checker of [the last release](release-check.md), brought up to manifest 6. It caught all 59 errors that were planted in one true record, and signed anew with the offices' keys. It is not in this repository.
+It is the checker of [the last release](release-check.md), brought up to manifest 6. It caught all 59 errors that were planted in one true record, and signed anew with the offices' keys. [This patch](independent-check.patch) has it, with its driver and faults.
 
 The builds were 474f0d97 for two small votes, 50be2224 for fourteen and ab7dbf76 for nine. Nothing later was run.
 
