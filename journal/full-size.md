@@ -74,7 +74,7 @@ Their answers left two more, for one last borrowing.
 6. Which sign makes a sound town wait until its hard stop, and so delays the federal total by half a minute? It strikes one town in 1,800, and no smaller run has shown it.
 7. Was 0.7.0's city quicker only because it sent packets larger than any phone's line carries?
 
-The two borrowings took 390 core-hours. [performance.md](../docs/performance.md#the-whole-federation) has the figures.
+The two borrowings took 390 core-hours. [The figures](#the-figures) are below.
 
 **4. Yes, on the evidence of two seeds.** With seeds 81411 and 81413 the p99 was 1.20 and 1.23 s, where it had been 102 s, and no promise broke. In the first no dial was dropped for the network. We also left out the `monitor` at the peak this time, and other fixes had landed, so the window's own share is not measured.
 
@@ -93,6 +93,25 @@ It served 98.9% and passed every check, with a median of 0.64 s. But the p99 was
 
 **6. Lost goodbyes.** In five towns a few lodgers who had been served left with a packet unacknowledged, which the door took for a blackout. That is [still open](late-seals.md). The capital also waited until its hard stop in that run.
 Of 1,710 offices without a fault, 1,652 closed within a second, and most sealed after 3 to 8 s: all 1,800 mix and count at once. So the total would miss its 3 s even without the stragglers.
+
+## The figures
+
+These are of 0.9.0. Each run had 1,953 offices as 5,859 processes on 58 machines, and four million voters on 45 or 48 more.
+The runs were of a4bcd0ef, but for the third of `lanvale-rush.json`. That was of a62d39c6, with more logging and with later fixes to the close and the gate.
+
+| | `lanvale-rush.json`, in which leaders are killed | a provider fails | target |
+| --- | --- | --- | --- |
+| ballots a second | 45,900; 45,800; 44,800 | 42,500 | 40,000, met |
+| `service_s.p50` | 0.59, 0.59, 0.58 s | 0.73 s | |
+| `service_s.p99` | 1.20, **1.23, 7.95 s** | **never** | 1.2 s, **met in one run of three** |
+| `wait_s.p99` | 14.0, 14.0, 18.9 s | 63 s | |
+| voted | 99.94, 99.94, 99.90% | **98.23%** | |
+| `total_s` | **31, 31, 31 s** | 32 s | 3 s, **missed** |
+| every receipt is in the total | yes, of 6.2 million in each | yes, of 6.1 million | met |
+| the rehearsal's checks | passed | **failed** on service. Four of the voters' machines were saturated | |
+
+Those servers have 464 cores. **The target of 320 is missed:** f287149e collapsed on so few.
+When the provider fails, a tenth of the servers lose power, and the machines of three further offices are destroyed and replaced.
 
 ## What to do next
 
