@@ -55,7 +55,7 @@ Of the replicas' whole CPU there, 26% was cryptography.
 
 **How the limits were counted.** They are calculations. A voter's is that of [the model](roofline.md) in which no office is ever late. The close's is its chain of steps at offices that have nothing else to do, with round trips of 4 and 20 ms, and 28 ms for each entry. The opening's is the replicas' own CPU in this run, spread over all cores.
 Neither the processors nor the disks set a limit. A voter needs about 1.2 ms of CPU with durable joins, so 30,000 a second need 36 of the 704 cores. The close's 270 CPU-seconds, as estimated from one machine, are 0.4 s of them.
-The replicas took 8.6 ms for each voter who came, which is seven times that floor.
+In the rush the replicas took 8.6 ms for each voter who came, which is seven times that floor.
 
 ## The answers
 
