@@ -57,7 +57,7 @@ The two builds differ only in these changes. The slices ran in turn, and the vil
 | Syncs | 3.09, 3.08 | 2.72, 2.78 | 29, 30 | 22, 23 |
 | Packets | 46, 46 | 44, 45 | 357, 354 | 244, 255 |
 
-So a village costs about a quarter less. **The slice's gain in CPU is within the noise,** and its p99 was 1.14 s in all four runs. `rush.json` itself was not run.
+So a village cost about a quarter less. That no longer holds in full: [the check](#the-check) took the idle beats out again, about half of the saved messages came back, and the CPU was not measured anew. **The slice's gain in CPU is within the noise,** and its p99 was 1.14 s in all four runs. `rush.json` itself was not run.
 
 `silence.json` was cut to four towns and its first three faults, and ran once with each build. Those who met a fault had a p99 of 1.58 s before, and 1.72 s after. One pair on that machine cannot tell those apart.
 
