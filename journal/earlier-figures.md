@@ -2,7 +2,7 @@
 
 Superseded by [performance.md](../docs/performance.md).
 
-The first two tables here are of early builds of 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
+The first two sections here compare 0.8.0, 0.9.0 and 0.10.0. The next two are of early builds of 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
 
 | hardware | what |
 | --- | --- |
@@ -11,6 +11,53 @@ The first two tables here are of early builds of 0.9.0, and all the others are o
 
 Simulated voters share identical checks, and make their ballots before the opening. The bytes that they send are a real client's.
 Simulated browsers take the [times measured in Chromium](../internal/lab/rehearsal/scenario/device.go), times their slowdown.
+
+## The rush in 0.9.0 and 0.10.0
+
+`referendum rehearse scenarios/rush.json --seed N` has 215,000 voters at 2,500 a second. Nine in ten are in a phone's browser, with real links, 2% dropout and one jammer in a thousand.
+On one machine, 0.9.0 (5692c01c) and 0.10.0 (829f7cf7) ran in turn, with seed 81421. No run broke a promise.
+
+| | 0.9.0 | 0.10.0 |
+| --- | --- | --- |
+| all servers' CPU for a voter | 5.09, 4.55, 4.41 ms | 6.96, 6.07, 6.81 ms |
+| the same at the largest office | 3.07, 2.92, 2.72 ms | 3.13, 3.04, 3.10 ms |
+| p99 of the service, for those who took one run | 0.99, 0.66, 0.70 s | 2.59, 0.83, 1.40 s |
+| `wait_s.p99` | 13.7 s in each | 14.0, 13.7, 13.8 s |
+| `total_s` | 2.54, 2.49, 3.10 s | **30.9**, 2.69, 3.46 s |
+| the machine's load at its peak | 79, 72, 71% | 89, 82, 86% |
+
+Small offices bear the cost, most of it since [each join is logged](bugs/failover-forgets-last-joins.md). The late total came in the busiest run, and was not traced.
+
+0.8.0 and 73d95321 ran likewise, with seeds 81421 to 81423.
+
+| | 0.8.0 | 0.9.0 | target |
+| --- | --- | --- | --- |
+| **`service_s.p99`** | 4.52, 4.75, 13.1 s | **0.97, 1.18, 0.93 s** | 1.0 s, **met in two runs of three** |
+| `service_s.p50` | 0.68, 0.62, 1.39 s | 0.50, 0.51, 0.50 s | 0.50 s, met in the same two |
+| `wait_s.p99` | 22.3, 22.4, 26.1 s | 13.7, 13.9, 13.6 s | |
+| voted | 99.44, 99.43, 99.35% | 99.90, 99.92, 99.90% | |
+| stranded | 53, 62, 78 | 33, 12, 38 | |
+| shuffled jointly | all | 90.9, 90.8, 91.1% | 80%, met |
+| `total_s` | 1.5, 1.8, 29 s | **2.6, 4.1, 3.1 s** | 1.5 s, **missed** |
+| all servers' CPU for a voter | 7.3, 7.3, 7.5 ms | 4.3, 4.2, 3.8 ms | 0.6 of 0.8.0's, met |
+| the machine's load at its peak | 88, 86, 90% | 69, 81, 60% | |
+| how long its cores waited for their host, in all | 46, 10, 579 s | 27, 150, 35 s | |
+
+Each release's worst run had a busy host. That of 0.8.0 broke a promise, and no other did. On a host that was three times as busy again, an earlier build of this release did not end within 220 s.
+At half the rate (4c152159, seeds 81431 to 81433) the p99 was 1.14, 1.17 and 1.03 s, against 6.49, 6.13 and 6.43 s. The machine was 36 to 47% busy, against 66 to 71%. The p99 of the whole wait was 17 s, 99.7% voted, and 84% shuffled jointly.
+The total comes later than in 0.8.0, since the last mixes follow the close. [The journal](tail.md) has the floors.
+
+With a patience of 3 s (`rush-patience-3.json`, at b572e809), `steady_wait_s.p99` was 3.66 s and 79% shuffled jointly. The targets are 4.5 s and 65%.
+
+## Silent machines in 0.9.0
+
+`silence.json` ran in the same way, at f287149e, with seeds 81371 to 81373. No run broke a promise.
+
+| | 0.8.0 | 0.9.0 | target |
+| --- | --- | --- | --- |
+| `service_faulted_s.p99` | 1.53, 1.49, 1.51 s | 1.37, 1.81, 1.33 s | 1.3 s, **missed** |
+| the others' p99 | 2.79, 2.92, 2.66 s | 0.70, 0.64, 0.66 s | |
+| voted | 99.59, 99.65, 99.66% | 99.92, 99.91, 99.91% | |
 
 ## The rush with lodging
 

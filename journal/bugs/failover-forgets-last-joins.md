@@ -12,7 +12,7 @@ That moved the leader's turns, and `TestAPowerCutDoesNotHideABlackout` then fail
 
 **Tests.** `TestAFailoverListsThoseWhoJoinedInItsLastSecondAndNeverReturn` is no longer marked, and has its case with a full pool again. Two tests that count entries now expect one more for a join.
 
-**Cost.** A lone voter costs two entries in place of one, and so one more sync at each replica. The keepers get both together. With 200 voters a second at 20 offices on seven busy cores, a voter took 12.3 and 9.3 ms of the servers' CPU, against 9.4 and 8.7 ms. In `rush.json`, 1d68b1da, which lacks this fix and others, took 4.72, 4.82 and 4.86 ms a voter, against 4.74, 4.19 and 4.28 ms for 5692c01c. That is 13% more. With them it is [49% more](../../docs/performance.md#the-closing-rush).
+**Cost.** A lone voter costs two entries in place of one, and so one more sync at each replica. The keepers get both together. With 200 voters a second at 20 offices on seven busy cores, a voter took 12.3 and 9.3 ms of the servers' CPU, against 9.4 and 8.7 ms. In `rush.json`, 1d68b1da, which lacks this fix and others, took 4.72, 4.82 and 4.86 ms a voter, against 4.74, 4.19 and 4.28 ms for 5692c01c. That is 13% more. With them it is [49% more](../earlier-figures.md#the-rush-in-090-and-0100).
 
 **What is left.** A join that is on its way to the log is still lost with the office (`TestAFailoverListsAVoterWhoseTicketWasOnItsWay`). Holding the ticket back until then would list nobody more: the office has no trace of her either way. It would also take from a voter in an outage the date that keeps her vote after a reload. Release 0.11.0 has the ticket wait briefly for [the door's own disk](../guestbook.md), and that test now passes. What remains is a limit.
 
