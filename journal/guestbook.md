@@ -45,6 +45,8 @@ On real processes, four cores ran the commit before the entries went and the one
 | Packets | 50, 51 | 47, 46 | 383, 391 | 356, 359 |
 | `service_s.p99` | 1.15, 1.14 | 1.14, 1.14 | 8.34, 8.35 | 8.34, 8.34 |
 
+These figures are from before the third replica synced each join too, which the check found necessary. That costs a town 0.9 more syncs for a voter, and the CPU was not measured again by itself.
+
 In the slice the books still make 1.47 syncs and about 0.5 messages for a voter. Their writes are 5% of the CPU, without the waking, and no other part of a join's path in the node is over 1%. Nearly all of a small office's voters use the leader's door, so we were wrong to expect that most joins would need no message. `fdatasync` was no cheaper than `fsync` in a loop of such writes (303 and 239 µs against 296 and 311).
 
 **A door's syncs can be shared,** which is [guestbook-shared-syncs.patch](guestbook-shared-syncs.patch). They are then at least 50 ms apart, unless a voter who waits for one is called or hangs up, so only tickets are held back. The slice's syncs fell from 3.03 to 2.51 in both pairs of runs, and at 100 voters a second the simulation's fell from 1.33 to 0.57. The p99 stayed at 0.93 s, and the CPU was 4.36 and 4.38 ms against 4.17 and 4.81. It is not in, because `TestStorm` fails with it. That test wants runs in a quarter of its lanes, and its first 40 seeds then have them in 12 of 63, against 19 or 20. Over 200 seeds it is 105 of 296 against 113, and the storms themselves pass. So this looks like chance, since every sync moves the simulator's random numbers. The patch can go in once somebody else has judged that count. The random closes have not been run with it.
