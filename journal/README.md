@@ -39,7 +39,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [rush-with-lodging](rush-with-lodging.md) | The rush before and after lodging, with the runs that failed | Current |
 | [tail](tail.md) | Who waits longest in a rush, after a silence, and from the close to the total | Current |
 | [close-by-gaps](close-by-gaps.md) | One list of interruptions, one rule for when the doors shut, and what no rule can mend | Current |
-| [faint-signs](faint-signs.md) | Which weak signs of an outage an office believes, and why silence alone is none | Current |
+| [faint-signs](faint-signs.md) | Which weak signs of an outage mark a seal or hold the doors, and why silence alone is none | Current |
 | [guestbook](guestbook.md) | Joins are kept by all replicas, outside the log, and a majority seconds the close | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Superseded in part: [close-by-gaps](close-by-gaps.md) made it twelve |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |
@@ -48,7 +48,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [office-time](office-time.md) | Other offices have a say in an office's time | Current |
 | [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say, and [close-by-gaps](close-by-gaps.md) how the time is kept |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
-| [sooner-total](sooner-total.md) | Why a rush's total took 31 s, what a close costs, and what still stands between it and 1.5 s | Current |
+| [sooner-total](sooner-total.md) | Why a rush's total took 31 s, what a close costs, why a province's comes later than in 0.10.0, and what still stands between it and 1.5 s | Current |
 | [late-seals](late-seals.md) | Why a full-size total took 30 s, and the signs of a blackout that a restart, a failover or a result had lost | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |
 | [gatherings](gatherings.md) | Named times at quiet offices | Superseded by [pool](pool.md) |
@@ -92,6 +92,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [city](city.md) | How much one office carries | Current |
 | [full-size](full-size.md) | 2,004 replicas on one machine, and the whole federation on many | Current |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the hardware's limit | Current |
+| [full-size-outage](full-size-outage.md) | The full size on 398 and 704 cores, while a tenth of the machines lose power | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [event-cost](event-cost.md) | What each event and each packet of a small office costs, and what one process for many offices would gain | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
@@ -124,6 +125,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [vote-secrets](vote-secrets.md) | Secrets for one vote, a locked backup, and their destruction | Current |
 | [inventory](inventory.md) | Many offices on the hosts of a few operators | Current |
 | [set-up](set-up.md) | One tree, and rolls that serve one vote | Superseded in part: [vote-secrets](vote-secrets.md) replaced its lasting keys |
+| [three-commands](three-commands.md) | A town's set-up from one file of settings, and the organiser's view | Current |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
 | [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves | Current |
@@ -137,7 +139,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
 | [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
 | [officials](officials.md) | Replacing an official in mid-vote | Current |
-| [letters](letters.md) | Printing a million letters, with a barcode | Current |
+| [letters](letters.md) | Printing a million letters, with a barcode, and as PDF | Current |
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
 | [audit](audit.md) | The audit and the archive | Current, but only its last figures are of encrypted ballots |
@@ -156,6 +158,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [liars-check](liars-check.md) | A fresh reading of the cryptography, and votes with lying servers on real processes | Current |
 | [keepers-check](keepers-check.md) | Whole offices lost under load on real processes, and what the record showed | Current |
 | [old-bugs-again](old-bugs-again.md) | The scripts of earlier releases' bugs, run on 0.11.0 | Current |
+| [users-check](users-check.md) | A province's vote, run from the manual in a browser | Current |
 | [release-check](release-check.md) | The recorded votes, scripts and rehearsals on the final code of 0.10.0 | Current |
 | [independent-check](independent-check.md) | Recorded votes of 0.11.0 under faults, held against each promise | Current |
 | [upkeep-check](upkeep-check.md) | Amendments, replaced officials, restarts and the test under faults on real processes, and how often each promise was checked | Current |

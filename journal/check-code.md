@@ -70,6 +70,7 @@ It read the code, and tested what it found. It ran no browser.
 | --- | --- |
 | **One lying replica could show a choice that does not count.** Officials cancel a code and undo that, which withdraws a held "no". The first device then casts "yes", or nothing. The replica hands over the old receipt, and the check showed "no, held" | Each replica's word names the lodgement, and a held one is shown only if a majority names it |
 | `vote` forgot a held ballot that a replica had denied, although it had printed no check code for it | It keeps a ballot that is not known yet, as the page does |
+| A later check on real processes found a **false alarm**. A voter stayed until her held ballot was dropped below the floor, so her first answer was "not saved", and it came without a check code. With the code of an earlier visit, her second device then found a ballot that no code gave | That answer has the ballot's check code too (`TestAVoterWhoStaysUntilHerBallotIsDroppedGetsItsCheckCode`) |
 | `verify` could not tell an honest download from a stranger's locked evidence | `--check-code`, from which it makes the voter's token again |
 
 These held, by reading:

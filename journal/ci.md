@@ -74,7 +74,11 @@ The longest lane beside the others is the race detector, where the tests of `vot
 ### Two cores
 
 `LONG_TESTS=1` adds the longest tests and most seeds, and CI sets it. The guides' tests took 889 s in all, of which five that wait for a close took about 350, and each of them linked the program anew.
-Even with a tenth of the seeds the simulations took 569 s on two cores, since they are hundreds of tests of a few seconds each. On fewer than four cores only 162 of those 557 now run. We have not yet timed the whole command on two cores.
+Even with a tenth of the seeds the simulations took 569 s on two cores, since they are hundreds of tests of a few seconds each. On fewer than four cores only 162 of those 557 now run.
+
+The first time that the whole command ran on two cores, it failed: `cmd/referendum` and the page's tests each ran into the limit of ten minutes. The former used three CPU-minutes in nine, since many of its tests wait half a minute for a real close, and only two run at once.
+So 26 more of them are now long tests, and a machine with room for one browser runs a third of the browser's votes. CI still runs them all.
+The whole command then passed on two cores in 872 s, in one run at 6d648fea. Its slowest package took 190 s.
 
 ### Tests that share cores
 

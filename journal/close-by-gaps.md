@@ -110,7 +110,7 @@ Corrections of the clocks and a full list of 32 interruptions were only read. Th
 
 ## Left to do
 
-- Run `rush-two-minutes.json` ten times on 32 cores, with and without real packet loss, and once with leaders killed at the close.
+- Run `rush-two-minutes.json` ten times on 32 cores, with and without real packet loss, and once with leaders killed at the close. [Eight runs without loss](../docs/performance.md#two-minutes-between-last-call-and-the-close) met so busy a host that four closed late.
 - Play 20,000 new seeds of each oracle. With the tests' 8 s after last call some will fail, as they did on 0.10.0, for the reasons above.
 
 ## The closing rush with the new close

@@ -2,7 +2,7 @@
 
 Superseded by [performance.md](../docs/performance.md).
 
-The first two sections here compare 0.8.0, 0.9.0 and 0.10.0. The next two are of early builds of 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
+The first section is of an early build of 0.11.0, and the second has what that release did not measure again. The next two compare 0.8.0, 0.9.0 and 0.10.0. The two after those are of early builds of 0.9.0, and all the others are of 0.7.0. `two-rounds` is 0.6.0 under the rehearsal of 0.7.0.
 
 | hardware | what |
 | --- | --- |
@@ -11,6 +11,58 @@ The first two sections here compare 0.8.0, 0.9.0 and 0.10.0. The next two are of
 
 Simulated voters share identical checks, and make their ballots before the opening. The bytes that they send are a real client's.
 Simulated browsers take the [times measured in Chromium](../internal/lab/rehearsal/scenario/device.go), times their slowdown.
+
+## The rush at 07396225
+
+This is `rush.json`, with seed 20270111 in every run.
+On one machine, 0.10.0 (d08d12f8) and 0.11.0 (07396225) ran in turn, three times each, with no warm-up. Every run is shown, in order.
+
+**0.11.0 is no faster or cheaper than 0.10.0 here, and its total comes about 0.9 s later. The first run of each release failed.**
+
+| | 0.10.0 | 0.11.0 | target |
+| --- | --- | --- | --- |
+| the rehearsal's checks | **failed**, passed, passed | **failed**, passed, passed | |
+| **`service_s.p99`** | never, 1.02, 1.01 s | **never, 1.27, 1.01 s** | 0.9 s in every run, **missed** |
+| `service_s.p50` | 60.2, 0.53, 0.52 s | 3.59, 0.56, 0.52 s | |
+| `wait_s.p99` | 121, 13.7, 13.7 s | 110, 13.5, 13.4 s | |
+| `leave_s.p99` | 121, 9.5, 9.5 s | 109, 9.3, 9.3 s | |
+| voted | 73.46, 99.89, 99.89% | 82.06, 99.90, 99.90% | |
+| shuffled jointly | 50.6, 90.9, 90.9% | 78.6, 89.5, 89.5% | |
+| `total_s` | 33.2, 2.46, 2.76 s | **81.0, 3.39, 3.64 s** | 1.5 s in every run, **missed** |
+| all servers' CPU for a voter | 12.8, 6.07, 5.99 ms | **15.1, 6.32, 5.81 ms** | half of 0.10.0's, **missed** |
+| the same at the largest office | 6.00, 2.98, 3.05 ms | 5.25, 3.38, 3.23 ms | |
+| the machine's load at its peak | 99, 80, 80% | 98, 84, 77% | |
+| how long its cores waited for their host, in all | 429, 66, 13 s | 955, 25, 10 s | |
+
+In the two failed runs the host was busy and the machine was saturated, so that the simulated voters themselves lagged by 21 and 13 s at the p99. "Never" means that more than 1% were not served.
+The checker listed seven violations for 0.10.0 and six for 0.11.0. Only the first two of each were kept, and those are of punctual voters who were not served. No run counted a voter as `lost`.
+
+In the two runs of 0.11.0 that passed, the last town had logged its close 1.8 s after the closing time, and that town was the largest. The last mix ended at 3.1 and 3.3 s, and all later steps took 0.3 s together.
+
+## Figures that 0.11.0 did not measure again
+
+These are of 0.9.0, at f287149e, unless they name another commit. A busy machine is a few cores with IFMA, beside other work.
+
+**The target of 6,000 voters a second through a leader's death is missed.** In `city-failover.json`, with a machine for each replica (at a4bcd0ef), the office served 2,300 a second and 62% of its voters. That run left 1,017 without an answer, and was not audited.
+The machines' tunnel probably could not carry its packets. With larger packets than real lines allow, the office kept up until its leader died, and then ran out of processors.
+With one core for each replica (`one-core.json --pin M0001=1`, at 5b6a6fef) an office serves 1,700 a second. A voter costs it 2.1 ms, as in 0.8.0. [The journal](city.md) says what binds.
+
+On one machine, `wide.json` runs 2,004 replicas to an audited total, which takes 20 s (at 8d9ea736).
+
+| work | hardware | measured | target | `go test -run none -benchtime 1x` with |
+| --- | --- | --- | --- | --- |
+| A first visit with 1,953 offices, at 0.4 and 4 Mbit/s | a busy machine | 19.1 to 19.6 s, and 2.7 to 2.8 s, for 830 kB with `--no-whole-manifest`. Handshakes are not charged. The default fetches 1,432 kB, and took 32.1 and 4.6 s in one run | 20 s and 3 s, **missed** by default | `./internal/web/page -bench Load` |
+| The page's server, with its visitors on the same cores | one machine | With `--no-whole-manifest`, 6.1 ms of CPU a visitor, or about 3 ms as static files behind nginx. After 10 s at 3,000 a second the p99 is 6.9 s. At 5,000 it is 20 s, and 1% fail | 5,000 a second, **missed** | `./internal/web/page -bench Arrivals -arrivals N` |
+| 50,000 open pages of results | one machine | None failed, with a p99 of 0.27 s | met | `./internal/web -bench OpenPages` |
+| A replica's start with ten million made-up ballots, on eight cores | one machine | 6.0, 6.7, 7.2 s and 1.7 to 1.8 GB, with its files cached and no keepers | 5 s, **missed**; 2 GB, met | `./internal/node/municipal/ballotbox -bench City -voters 1000000` |
+| The audit of three million ballots, half of them lodged, on eight cores | one machine | 58 s and 350 MB, which makes 10 minutes for 30 million | 15 minutes, met | `./audit -bench Federation -ballots 3000000` |
+| Letters for a million residents | a busy machine | 57 CPU-seconds and 189 MB. The benchmark, which is smaller, makes that 64 s | 60 s and 200 MB, just met | `./internal/officials/letters -bench Print` |
+| 10,000 cards at a desk | a busy machine | 1.4 s | 10 s, met | `./cmd/referendum -bench Scan` |
+
+`referendum monitor` took 1.7 and 1.8 s during `wide.json`, with 668 offices. With all 1,953 it took 6.3 s after the close and 16 s at the peak, so its target of 3 s is **missed**.
+
+The page's server, the open pages, the first visit, the letters and the cards have new figures in the manual, and so has a replica's start, on three cores. We tried four benchmarks on one machine, at 89c83223, and got none.
+The audit's benchmark had not ended at our limit of 200 s, most of which goes to making its archive. That of a replica's start had not ended at our limit of 100 s. Those of the first visit and of nginx printed no result there, which we did not trace.
 
 ## The rush in 0.9.0 and 0.10.0
 

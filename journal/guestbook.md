@@ -128,6 +128,8 @@ A third copy without a sync would have been cheaper, but a power cut takes it. S
 | A replica that could send but heard nothing handed in its joins under an old term, and the others dropped them. The seal had no mark | Joins are taken in any term |
 | An honest follower's second left out all joins beyond 3,500, and the seal had no mark | It hands the rest to the leader first, whose close lists all that its book has by then |
 | One voter's word on a lull counted twice: as a newcomer's, and again when she asked for her receipt. One liar so outvoted a connected voter | Each place on the roll counts once. Liars who have voted can still use their credentials for this, as those who have not could before |
+| A later check found by reading that a replica dropped the join of a voter whose spare letter or reinstatement its log still lacked, as after a power cut or while it is cut off. She had a ticket all the same | Only a replica that has a leader asks whether a voter is entitled |
+| The same check found that an added door which was cut off from only the leader went on giving tickets, and handed its joins to nobody. In the simulator the seal listed none of its ten voters | It sends them to the replicas that it reaches, and keeps them for the next leader |
 | The liar in the tests of an early close sent one without seconds, which could not have counted anyway | It has seconds |
 
 **What held.** We struck between the motion and the second, with three and five replicas, under manifests 5 and 6, and with two closing times. The faults were an extension, a failover, a restart, an empty, full or hanging disk, and a clock that was an hour off at a follower that the close needed. No close stalled. Nor did one whose motions or seconds were lost for 20 s. By our reading, every entry that is judged passes `LacksSeconds`, no other kind of entry closes a lane, and seconds that were examined before an amendment are examined again. A lying follower cannot block a close or list a forged request. It can have a latecomer listed.

@@ -20,3 +20,24 @@ The card's number would identify a row without deriving the key. We kept the key
 Memory is higher if a list was sorted anew, since the rows in between are then kept, or if the box has classes or several places, since its rolls are joined. Neither was measured.
 
 The barcode is one dashed line in SVG, of about 300 bytes. Chromium printed 500 letters to PDF, and zbar read both codes on the first 40 pages at 200 dpi, each with the poll book's number. No real printer or hand scanner was tried.
+
+## PDF files for a print shop
+
+A city's letters were hundreds of HTML files, each to be printed from a browser, and all in one language.
+
+| Option | Result |
+| --- | --- |
+| Have a browser print the HTML | Not built. It keeps one layout and any template, but every town would have to install and drive Chromium |
+| **Kept:** a second layout, drawn with the library fpdf | What all letters of a file share is stored once, so a letter adds only its address, code and barcode. A test holds its words against the HTML letter's, which answers the fear above that two letters would drift apart |
+
+The real command wrote a million letters in two languages, once in each format, on three shared cores of a busy machine.
+
+| | CPU | Memory | Files | Size |
+| --- | --- | --- | --- | --- |
+| HTML | 66 s | 193 MB | 2,021 | 1.7 GB |
+| PDF | 104 s | 381 MB | 102 | 1.5 GB |
+
+**So PDF misses the aim of costing no more than HTML.** The library builds a whole file in memory, and formats each line with `fmt`. Smaller files would save memory and defeat the purpose. A writer of our own would save both, and was not worth keeping up for a job that takes a city two minutes.
+
+Fonts that cover every script are tens of megabytes, and the library cannot join or reorder signs. To refuse a town's whole list for one name would be worse, so such a letter goes into an HTML file, where the browser has the fonts.
+Poppler read the text and drew the pages, another library scanned both codes from those at 200 dpi, and qpdf found no fault in a file of 10,000. The files are not PDF/X, and no real print shop has tried them.

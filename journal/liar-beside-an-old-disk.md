@@ -12,12 +12,12 @@ The cause is the light path. When all replicas have signed an entry, a follower 
 | --- | --- | --- |
 | 1 | 2 | Forks nothing |
 | 2 | 3 | [Can fork the log](#two-keepers), which is a limit |
-| 3 | 4 | Forks nothing, except [under an order](#an-order) |
-| 4 | 5 or 6 | [Can fork the log](#four-keepers), which is [an open bug](#a-check-by-a-model-that-had-not-written-the-change) |
-| 6 | 7 or more | Forks nothing, except under an order |
+| 3 | 4 | Forks nothing, except [with keepers that an order gives up](#a-waiver-names-its-keepers) |
+| 4 | 5 or 6, and larger ones with two operators or under manifest 5 | [Can fork the log](#four-keepers), which is [an open bug](#one-rule-for-four-keepers-which-was-not-merged) |
+| 6 | 7 or more | Forks nothing, except with such keepers |
 
-Where it forks nothing, every certificate and every mandate carries the keepers' signed reports. [The rule's README](../internal/node/keeping/README.md#a-liar-beside-an-old-disk) has the proof. It needs the keepers' disks to be sound.
-That holds under manifest 6. The logs of earlier votes have proofs without reports, so their followers must still take those. Demanding reports from some entry on was not tried: those votes have at most four keepers, and most have exactly four.
+Where it forks nothing, every certificate and every mandate carries the keepers' signed reports. [The rule's README](../internal/node/keeping/README.md#a-liar-beside-an-old-disk) has the proof. It needs the keepers' disks to be sound, and a restored keeper [still lets the liar fork the log](#the-check-of-waivers-and-older-votes).
+That holds [under manifest 5 too](#votes-that-an-earlier-release-began).
 
 `TestStormWithALiarBesideOldDisks` has a liar give two entries for each position to random followers and keepers, and restores a follower in between. Without the change 56 of its first 300 seeds fork the log. With it, none of 3,000 does.
 
@@ -69,7 +69,7 @@ The other choice was built: an election by a mere majority had to cover both kee
 ### An order
 
 The liar saves an entry with replica 2 at B and C. Those fail, replica 2 is restored, and the officials order the office to go on with A. No honest machine that answers has the entry, so this looks like any order for two dead keepers.
-Giving up those copies is what the order is for. A waiver is good for its whole term, though, and a liar can stay in that term after the keepers are back.
+Giving up those copies is what the order is for.
 
 ## What else was tried
 
@@ -95,7 +95,75 @@ Each pair of runs above does look alike. That shows a limit only if the honest r
 | Four keepers, in a federation of five | **Open.** The fix has a price, but a smaller one than is said above. The honest run has a follower that restarts while two keepers have failed and are not yet left out. Only such a follower would have to wait for weighty reports or an order. A start of most replicas waits in that way already |
 | Manifest 5 | **Open.** With one or three keepers, followers could demand reports from some entry on. Nobody has tried that |
 
-None of these fixes was built, and the two for four keepers were only thought through. The marked tests of the two limits are gone, since they could never pass.
+The marked tests of the two limits are gone, since they could never pass. The next three sections say what became of the open cases.
+
+## A waiver names its keepers
+
+A waiver used to excuse all reports for a whole term. It now names the offices that are given up, and holds only up to the end of its signer's log. A proof that is not weighty needs reports from all the other listed offices. [The rule's README](../internal/node/keeping/README.md#a-liar-beside-an-old-disk) has the details.
+
+| Which keepers a waiver gives up | Verdict |
+| --- | --- |
+| Only those that an order names | Not built. One order lets an office go on without two dead keepers of three, or three of six, because the leader leaves out the other silent ones by itself. Fault tests demand that, such as `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` |
+| The named ones, which then count as if they had reported | Not built. The liar could replace an entry that the named keeper and one sound keeper hold |
+| The named ones, and those that are silent to the waiver's signer | Chosen. A sound keeper that answers the signer must report. No fault test changed |
+
+The price is that a follower must find out for itself who is silent, which takes 1 to 1.5 s from the order. At first it waited 3 s, as a leader does. An extension that followed an order was then taken after 5.1 s in place of 3.6 s, and `TestNoOfficeIsRecordedAsFailedDuringAnExtensionAtOrBeneathIt` failed. If an unnamed keeper is silent to the leader and answers its peers, it needs an order of its own. Without an order nothing more is sent, signed or synced.
+With a waiver that excuses every report, 60 of the first 300 seeds of `TestStormWithALiarUnderAnOrder` fail.
+
+**One fork under an order stays open.** An entry counts by order at A alone. B and C come back, replica 2 is restored, and the liar gives those three another entry. That proof is weighty, and none of the three knows of the order. `TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp` plays it.
+No rule about proofs can end that, since an office must go on with B and C when A fails. The restored replica would have to learn of the entry at its start, which takes [another protocol](#what-would-pass-the-other-two-tests).
+
+## Votes that an earlier release began
+
+Their logs have mandates and lists without reports, and a replica must be able to copy those. So the task is to tell such an entry from one that a liar makes today.
+
+| Way | Verdict |
+| --- | --- |
+| Demand reports only in the certificates that come in messages | Not enough. The liar writes a mandate or two lists of the old kind |
+| Sign votes for another purpose, and mark new mandates | Not built. It takes a second format, and a rule that keeps replicas from signing in an old term |
+| Let the term's number tell | Chosen. Earlier releases refuse a term beyond 2⁴⁴ plus the time in microseconds, which stays below 2⁵² until the year 2112. A replica adds 2⁵² to its term at its first start, and proofs without reports are believed only below that |
+
+No layout changes. The stored votes of 0.9.0 and 0.10.0 open and seal as before, also when two of a town's replicas must copy the old log.
+Without the change, 65 of the first 300 seeds of `TestStormWithALiarBesideOldDisksUnderManifest5` fail. The change cannot protect an entry that a liar kept from the keepers before the upgrade. Most such votes have four keepers, and gain nothing.
+
+### Evidence for both changes
+
+On c3be3975, thirteen storms of `replica` ran seeds 810,001 to 811,700 each, which is 22,100 runs, and none failed. Six of them always have six keepers, and six have a liar. On 3a8e343f, the five storms with a lying leader passed 2,000 other seeds each.
+The tests of `replica` also ran once with manifest 5 in the federations of two and four offices, apart from those of six keepers and of the elections' speed. Three failed, and each of those compares a term with 1 or 2.
+[Another model has since checked](#the-check-of-waivers-and-older-votes) both changes.
+
+## One rule for four keepers, which was not merged
+
+[liar-four-keepers.patch](liar-four-keepers.patch) takes out the exception for four keepers. Use `git apply` on the last commit that changed it. Every proof then needs three of the four, or two with the parent, as it does when two of six are left out.
+The three marked tests of four keepers pass with it. Of the first 600 seeds of the liar's storm with four keepers, 105 fail without it, and none with it. It was not tested further, and under manifest 5 not at all.
+
+Its price is that an office needs an order if its parent and one more keeper fail within the same 3 s. An order must also reach a peer of the leader, and an entry waits for the parent or for three offices.
+It was not merged because it fails fault tests of 0.10.0, which must pass unchanged.
+
+| Test that fails with the patch | What it demands | Could another rule pass it? |
+| --- | --- | --- |
+| `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts`, which is new | The honest run [above](#four-keepers) | No |
+| Four cases of `TestLyingLeaderForksNothing`, which use `saveLightly` | That a follower applies an entry which no keeper has, as the first step of a lie | **No.** Restore the other follower and cut off the first, and the rest looks like any restart while a peer is down. `TestLiarForksNothingThatNoneOfFourKeepersHas` plays that |
+| `TestOrderLeavesOutAllKeepersButOne` | That an order which reaches only the leader lets the office go on with one keeper | Perhaps, since no follower restarts in it |
+| `TestRestTrustsNoOfficeThatAnyDiskLeavesOut`, with four keepers and the parent far | That the office goes on when its parent and one more keeper fail together | Likewise |
+
+Three tests of the package `keeping` fail too, because their proofs have four keepers and no reports.
+
+So **no rule ends this bug while those four cases stay as they are.** They demand that a lie succeeds. They could run with two keepers, where it still does.
+
+### What would pass the other two tests
+
+An entry that counts with two keepers without the parent is safe only if a restored follower learns of it before it signs anything. This was only thought through, and it takes at least three changes.
+
+- Every restart of a single replica would wait for three of four keepers, or for an order.
+- It would compare their chains and its peers' with the log that it copies. Today it compares positions, so a liar's longer chain wins.
+- An acknowledgement would name its signer's process, and lapse with it. Otherwise the liar keeps one from before the restore, and uses it afterwards.
+
+The earlier guess, that only the restarted follower need wait for weighty reports, lacks the last two.
+
+### Five keepers for six offices
+
+That was built, in one line of `addKeepers`. The fault tests of four keepers run in a federation of six, and six of them failed in a run of only a few. It would not help a federation of five, one with two operators, or a vote under manifest 5.
 
 ## The check
 
@@ -109,4 +177,41 @@ That waiver is not the leader's own, so the unanimous mandate needed no reports,
 A leader now uses a waiver only if it has an order itself, which the manual already demanded (`TestLiarCannotGiveAnHonestLeaderAnOrder`). Without the fix, `TestStormWithALiarThatThenFollows` fails with 65 of its first 300 seeds. With it, none of 3,000 does.
 
 We found no way for a liar to write a mandate in an honest leader's name that lacks a saved entry. The votes for that leader become known only in its own mandate, and its own vote then covers all that has counted.
+No liar was run as a real process.
+
+## The check of waivers and older votes
+
+A model that had written neither change read the proof against the code.
+
+**One liar could stop an office for good at the upgrade.** A starting replica takes the highest term that its peers name, and then added 2⁵². A liar that named 2⁵² − 1 so took both honest replicas to a term that no peer believes before the year 2112, and the office had no leader again.
+The term is now taken modulo 2⁴⁴ first, which changes no honest one (`TestPeerThatInventsATermAtTheUpgradeEndsNoElections`).
+
+**The list of open cases lacked two.** Each now has a marked test, and neither was mended.
+
+| Case | Verdict |
+| --- | --- |
+| A restored keeper | **Open.** The proof assumes that keepers' disks are sound, but the list of known issues said that a fork takes four keepers or an order. With one keeper office, the liar and one restored replica of that office are enough (`TestLiarForksNothingBesideAKeeperOnAnOldDisk`). With six, a restored peer and two restored keepers forked the log too. A keeper could sign no report until it has caught up with its peers, and nobody has tried that |
+| A keeper that an order does not name, and that is silent for 1 s | **Open.** This had been added to the limits unchecked. The keeper may be at work, and have lost only its link to one follower (`TestLiarForksNothingThatABrieflySilentKeeperHas`). A waiver for named keepers alone would end it, at the price of an order for each |
+| Four keepers | **Open.** The patch does what is said above: the three marked tests and 200 seeds of its storm pass, and the tests in the table and three of `keeping` fail. It had not compiled, for want of an import. It has a price, and some tests would have to be replaced, but that makes no limit |
+| Keepers that an order gave up come back | **Open.** A protocol that would end it has been thought through, and not tried |
+
+**The replaced tests are as strict.** The forger tries all that it did, and the four planted bugs that were rewritten plant the same faults. No test of a liar had noticed if a mandate's waiver went unchecked. `TestLiarCannotWaiveReportsInItsOwnMandate` now does.
+
+**Honest orders stalled no more often.** A simulation killed, paused or cut off keepers, and gave an order every 20 s until the office went on. Before and during the orders it restarted, paused or cut off replicas, and in some runs it cut one replica off from sound keepers.
+
+| Keepers | Compared with | Runs | Stalled before | Stalled now | Took over 3 s longer |
+| --- | --- | --- | --- | --- | --- |
+| Three, under manifest 5, with three or five replicas | 0.10.0 | 700 | 40 | The same 40 | 2 |
+| Six, of which two or three fail | The code before these changes | 300 | 20 | The same 20 | 0 |
+| Six, of which three to five fail | Likewise | 300 | 184 | 185 | 1 |
+
+No run lost an entry. The stalls that both have were not traced one by one. Many of the faults are beyond any order, and the script gives no order again once that is confirmed.
+In the one new stall, the order got a list through that left two silent keepers of four listed. The office then needed an order for one of those, as the earlier code did too, and the script had stopped. The three slower runs each went on at a later order.
+
+**Ten votes were upgraded as real processes,** in federations of two and four offices. Release 0.10.0 began each, and was stopped in order or killed. Each ended with the exact total, and passed both recounts and the check of two receipts from before the upgrade.
+Between them they had orders and leaps of the term before and after the upgrade, replaced replicas, rebuilt offices, restores from a backup of 0.10.0, and replicas that started late. Three of them ran before the fix above.
+Two runs first stalled, and were repeated. In one, the script gave only one of the two orders that a restart needs. In the other, two offices each lacked a replica while a keeper was left out, which stalls 0.10.0 too (*restart-waits-for-witness-office*).
+
+**Terms have 64 bits in every format,** and the second verifier keeps them as bytes. The metric `term` is a float, which holds them exactly.
+
 No liar was run as a real process.

@@ -1,17 +1,47 @@
 # The scripts of old bugs, run on 0.11.0
 
-Each of these scripts showed a bug of 0.7.0, 0.8.0, 0.9.0 or 0.10.0 on real processes. They are not in this repository. A model that had not written the fixes ran them on 849e8948, and traced each that did not pass. Nineteen of those of 0.7.0 have passed only on the earlier 9353c82b, for lack of time.
+Each of these scripts showed a bug of 0.7.0, 0.8.0, 0.9.0 or 0.10.0 on real processes. They are not in this repository. A model that had not written the fixes ran them on 849e8948, and traced each that did not pass. That found one bug which had come back in a new form, and is fixed. Another such model ran them all again on 55083825, seven at a time on four cores, and the three heaviest one at a time.
 
-**One bug had come back in a new form, and is fixed.** No script that passed on 0.10.0 shows its bug now.
-
-| Scripts of | Run | Pass as they are | Pass with another set-up | Show an open bug |
+| Scripts of | Run | Pass as they are | Pass with another set-up | Fail |
 | --- | --- | --- | --- | --- |
-| 0.7.0, if they pass on 0.9.0 | 88 | 79 | 9 | 0 |
-| 0.8.0, if they can still run | 15 | 14 | 1 | 0 |
+| 0.7.0, if they pass on 0.9.0 | 88 | 78 | 9 | 1 |
+| 0.8.0, if they can still run | 15 | 15 | 0 | 0 |
 | 0.9.0 | 153 | 127 | 24 | 2 |
 | 0.10.0 | 22 | 20 | 2 | 0 |
 
-Those two are `voters-network-down-is-back` (*outage-without-a-trace*) and `known-K28-restart-waits-for-a-dark-keeper`, in which a restart waits for a keeper. Both failed on 0.10.0 too.
+Two of the three that fail show open bugs, and failed on 0.10.0 too. They are `voters-network-down-is-back` (*outage-without-a-trace*) and `known-K28-restart-waits-for-a-dark-keeper`, in which a restart waits for a keeper.
+
+## Once more, on 76e1137f
+
+165 of the scripts ran again, eight at a time: those of 0.10.0 but for the heaviest, and those of 0.9.0 but for the folders `again` and `stress`. 162 passed.
+
+| Script | What it showed |
+| --- | --- |
+| `known-K28-restart-waits-for-a-dark-keeper` | The same open bug |
+| `slow-voter-passes-for-an-outage` | **It had come back.** One voter with a round trip of 1.4 s is served just before last call, and the seal says `cut-short`. It failed three times of three, and passed twice on 55083825. Between the two, [faint signs](faint-signs.md) began to mark the seal under every plan. A short wait now shows nothing if it is under one of that voter's round trips. The script passed once with that fix, and `TestASlowVoterWhoseWayInVariesHasNoSealMarked` fails without it |
+| `thin-line-never-gets-long-keys` | The voter on 32 kbit/s got the keys, and was still lodging when her 140 s ended. It passed twice with fewer scripts beside it. Why she was slower was not traced |
+
+## The one that failed only on busy cores
+
+In `slow-uplink-voids-every-run`, 100 voters answer twelve questions a minute before the hard stop, at a town whose line to other offices carries 1 Mbit/s. Beside six other scripts, 64 were saved, and **36 were told that the hard stop had come.** They stood in line for about 50 s while the line was full and no run was under way. Their run then began too late, and was void.
+
+On nearly idle cores it passed three times of three, with every ballot lodged, and took 37 to 48 s of the 70 or so that it has. Six copies with slower arrivals passed too. In one of them 65 voters waited in the same way for over 20 s, and were saved by a run.
+
+Those who have company wait for a run, and no run starts until the pool's floor is in the log. In the four copies that showed the pools, that took about 10 to 35 s on so thin a line, and the run then shares the line with the mixes. The old bug, in which runs were voided and sent again without end, did not show. The script's overtime is 30 s, where the default is ten minutes.
+
+A model that had not written the code then counted the bytes. A voter's twelve lodgements take 9.4 kB in the log. The line is not yet known to be thin, so the quorum seems late, and all four keeper offices get a copy. For 100 voters that is 3.8 MB, about what the passing runs sent.
+The failing run had only 64 lodgers, and sent over 5 MB before its floor. So it sent over twice as many copies. The simulator shows how: a keeper that has stood still for 2 s is taken for slow (`Feeder.Poll`), and then gets the next large entry by itself, and not from its peer.
+
+| In the simulator, with 64 lodgers and 36 who wait | Sent, and the last receipt | In 0.10.0 |
+| --- | --- | --- |
+| No stall | 3.2 MB, 27 s | 3.3 MB, 28 s |
+| All keepers stand still once for 2 s | 5.8 MB, 43 s | 4.8 MB, 39 s |
+| 32 seeds and crowds, with every replica stalling at random for up to 0.4 or 1 s | At worst 4.9 MB, 33 s | At worst 5.9 MB, 51 s |
+
+Real processes show the same. With all keepers stopped for 2 s, three runs took 29, 35 and 53 s, and three of 0.10.0 took 32, 35 and 46 s. The slowest of each sent 6.2 and 5.5 MB, with whole copies to several replicas of one office.
+With busy cores and no such stop, three runs took 31 to 42 s, and those of 0.10.0 took 41 to 44 s. All twelve runs had 60 s, and saved everybody.
+
+So **it is no regression**, and is now *stalled-keepers-fill-a-thin-line*. The failing run kept no logs, so that this was its cause is an inference. A fix must tell a keeper that stood still from a peer that passes nothing on, which was too much to change before a release.
 
 ## The bug that came back
 
@@ -19,7 +49,7 @@ A town is cut off from its parent before the close. In 0.10.0 it sealed, and the
 
 The two scripts about an undelivered seal showed this by failing to set up. The monitor now raises the alarm for a closed office that its parent has not heard, also when it watches only that office (`TestAClosedOfficeThatItsParentHasNotHeardRaisesTheAlarm`).
 
-## Those that pass as they are, but did not at first
+## Those that pass as they are, but did not at first on 849e8948
 
 | Scripts | Cause |
 | --- | --- |
@@ -31,7 +61,7 @@ The two scripts about an undelivered seal showed this by failing to set up. The 
 
 ## Those that needed another set-up
 
-Unless a line says otherwise, the copy demands what the script did. The copies were not run on the releases that had the bugs.
+Unless a line says otherwise, the copy demands what the script did. The copies were not run on the releases that had the bugs. They were not kept, so the second model wrote them again from these tables. Of the two copies of `verify-trusts-a-false-secret` it wrote only the one under manifest 5, and of those about an undelivered seal only the ones that are cut off before the close. Its copy of `08-ready-to-open-but-takes-no-voter` does not read the refusal of `serve`.
 
 **No count is out before the district's last poll has closed.**
 
@@ -63,9 +93,9 @@ Unless a line says otherwise, the copy demands what the script did. The copies w
 
 | Script | Its copy |
 | --- | --- |
-| `left-out-keeper-undoes-later-ballots`, `returning-keeper-stops-its-office` | Two of four keepers have the abandoned terms, and both are given up by order |
+| `left-out-keeper-undoes-later-ballots`, `returning-keeper-stops-its-office` | Two of four keepers have the abandoned terms, and both are given up by order. The other two must first have all the ballots, and then be left out, or the town elects no leader. They must not hear of that from the dead leader's sockets, or the second order is rightly refused |
 | `known-K3-leave-out-after-a-rebuild`, `known-2-restore-unnoticed` | Two keepers have the ballots, since one of three gives no receipts |
 | `09-list-paper-of-closed-question` | Officials leave one of the two dead keepers out |
 | `old-wallet-never-gets-its-receipt`, `old-vote-begins-anew-on-empty-disks` | The upgrade waits for the old vote's hard stop |
 | `08-ready-to-open-but-takes-no-voter` | It takes the refusal of `serve`, and asks the same of `check` and `monitor` |
-| `redials-sustain-a-collapse` | It has three cores in place of four, and three quarters of the load |
+| `redials-sustain-a-collapse` | On 849e8948 it had three cores in place of four, and three quarters of the load |

@@ -137,5 +137,33 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | `shutting.TestAnInterruptionCanOnlyAddTime` | The same, and no interruption may shorten a wait. A `down` that a leader sees begin behind shut doors need not move the time of shutting. `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` demands the way back for a voter who was being served | [The rule has changed](sooner-total.md#a-stall-behind-shut-doors). Half of its random cases still have the old demand | a model that had not written the change |
 | The rehearsal's checker, for which only a failed dial showed that voters were kept out | Awaiting a turn shows that too, within the same spans. `TestAwaitingATurnExcusesOnlyWhatItCanCause` has the limits | A voter in the [waiting room](waiting-room.md) makes no dial. It had also excused leaving her behind once she stood in line, and a `cut-short` for the wait of any latecomer. [The check](waiting-room.md#the-check) took both back | a model that had not written the change, and then narrowed it |
 | The steps of `.ci/run` in 0.10.0 | Its lanes | CI was too slow. Every step still runs, with the same seeds, strides and packages, and every scenario with the same limits. Only the time after which `go test` gives up has grown, from 10 or 30 minutes to 60, since some lanes run at idle priority | a model that had not written the change |
+| The forger's waivers in `replica` | The same, for a head and with offices. It also tries each with more offices than were signed, and puts one into its mandates | [A waiver now names its keepers](liar-beside-an-old-disk.md#a-waiver-names-its-keepers) | [a model that had not written the change](liar-beside-an-old-disk.md#the-check-of-waivers-and-older-votes) |
+| The simulation's checker of lodgements, which learnt of a reinstatement when its clerk next asked | It learns of one that a clerk has sent as soon as some replica shows it. Seeds, timing and all other checks are the same | It failed seed 102 of `TestStormAtTheDesk`, and was wrong. A cancellation had withdrawn a held ballot, and the voter lodged anew 0.12 s after the clerk sent the reinstatement, which the office had carried out. The clerk asks every 0.2 s, so the checker took that for a second ballot | a model that had not written the change. Another [traced that seed, and planted two faults](#seed-102-at-the-desk) |
 | The marked `TestLiarForksNothingBetweenTwoKeepers` and `TestLiarForksNothingUnderAnOrder` | `TestOfficeGoesOnAfterALiarHasSplitTwoKeepers`, `TestLiarCannotPretendToHaveAnOrder`, and the marked `TestLiarForksNothingUnderAnOrderForAnotherKeeper` | Both played [limits](liar-beside-an-old-disk.md#a-check-by-a-model-that-had-not-written-the-change), and could never pass. The new mark has the part that can be mended | a model that had not written the change. No test plays the two limits now, and [the guarantees](../docs/guarantees.md#what-one-liar-can-still-do) state both |
 | `TestRestoreToAnyStepOfAShrinkingList`, which no release had | The same test, which empties keepers only if the office has gone on without them | Its [first form](spare-keepers.md#the-rule) could empty the only copies of an entry, which no promise covers | a model that had not written the change, by reading. The condition keeps 33 of 150 seeds from emptying any keeper. Neither form notices if a reading counts an emptied keeper |
+| The marked `TestARoomServesAsManyAsTheGateWhereProcessorsAreTheLimit` | The same name, rates and limit, without a mark. Its old workload is the marked `TestARoomThatOpensNeedlesslyServesAsManyAsTheGate` | Its model said that the links were full, which [no leader that lacked processors said](waiting-room.md#only-full-links-open-the-room). The new one has a door that holds voters back, and links with room | a model that had not written the change. [The old workload had failed before](waiting-room.md#the-second-check) |
+| `TestAnOfficeThatWasFullForAMomentSoonServesAllItsVoters`; `TestAFloodInPulsesKeepsNoWaitingRoomShut` | The same tests, in which nobody may wait if the links have room | They demanded that such an office open its room. The first has a new case, with links that are full for 5 s. That takes 19.8 s with the old rule and the new, and may take 20 s, where the old case had 19 s | a model that had not written the change |
+| `TestAFailoverForgetsNobodyWhoLeftWhileHeld`, `…WhoLeftTheLine`, `…WhoHadJustJoined`, and `TestAFailoverListsThoseWhoJoinedInItsLastSecondAndNeverReturn` | The same runs with the same counts, in which eight seals must now have a mark, and four none. Each is played again with one later voter, and must then have none | Twelve vanish, the office is killed, and nobody is ever heard again. So it is if the voters' network [fails with the office](faint-signs.md#a-mark-under-every-plan), and a clean seal then hides a loss | A model that had not written the change. The first replacement allowed either seal, so [it made each demand exact](faint-signs.md#the-second-check) |
+| The line's scripts *the lane waits for one dropout* in `close.txt`, and *those who hang up wait for no other join* in `waiters.txt` | The same commands and times, and the seal now has a mark | Each has a [faint sign](faint-signs.md#a-mark-under-every-plan), and 8 s after last call | A model that had not written the change. It added three scripts that demand a clean seal again |
+| The line's script *the first who is back has the office wait* in `returns.txt` | The same commands, which now close at 69 s in place of 55 s. A copy in which voter 5 comes 3 s sooner still demands 55 s | The voter who is back now [bears out the lull](faint-signs.md#new-seeds-that-had-passed-before) that voter 5 has just ended, as the one does whose word serves 23 in village 21000532 | A model that had not written the change |
+
+## Seed 102 at the desk
+
+A model that had not written the change to the checker of lodgements logged what each replica applied for that voter. All three agreed, within a millisecond.
+
+| Time | What the replicas applied |
+| --- | --- |
+| 3.55 s | Her first ballot is held |
+| 23.66 s | A cancellation as `died` withdraws it |
+| 23.86 s | The reinstatement |
+| 23.95 s | Her second ballot is held. She hears so at 23.97 s, before the clerk has heard of the reinstatement |
+| 24.59 s | A change to paper withdraws the second too |
+
+So the two ballots were never held together, neither was mixed, and she counts once, on paper. The old checker was wrong.
+
+| Planted fault | Storms | The new checker | The old one |
+| --- | --- | --- | --- |
+| An order for one question silently drops her held ballot in the other, so that the office takes a second | 80 | Nine fail, eight of them for two lodgements | The same eight for that, and seed 102 |
+| A cancellation as `died` leaves the held ballot in the pool | 20 | Three fail: one for a resident who counts twice, and two for their seals | The same, and seed 102 |
+
+Neither checker compares the held ballots of a letter once it knows of a reinstatement. A second one there is caught only when it is saved or sealed, as in the last row.

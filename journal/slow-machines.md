@@ -95,6 +95,8 @@ A model that had not written the change read it, and found two faults. The runs 
 - **A relay that was merely quick drew every run.** It gave its keys at once and never mixed, while the others were 0.4 s away. In the simulator it got all 20 runs, and the voters had to lodge. No ballot was lost. Now no relay is passed over for one that has failed or held up one of its last eight runs, or left a voter out (`TestAQuickRelayThatSpoilsItsRunsDoesNotGetThemAll`). A quick relay that mixes each run within 1.5 s still gets them all.
 - **Far peers passed for a queue,** whenever one peer in the office was slow. A sounding took off the distance of the nearest peers, although far ones had answered. At 0.6 s from the other offices, both sound doors would have dropped most dials. Each peer is now allowed its own distance, up to 0.7 s (`TestFarPeersDoNotPassForAQueue`). That was found by reading, and the test has made-up times. The price is that a link which was made behind a queue hides up to 0.7 s of it.
 
+A later check found a third. **The lead went again and again to a peer that reached no other office,** since room was all that the leader asked for. That peer could not be elected, and gave the lead back. In the simulator nothing counted in 39 to 44 of 60 s if the third replica was dead, and in 23 to 29 if it had a queue too. A replica that has lacked its keepers now offers no room until it reaches them again, so one attempt is lost, which takes up to 5 s (`TestLeaderBehindAQueueDoesNotLoseTheOfficeToAPeerThatIsCutOff`). Having the peers try the keepers first spared that attempt too. We dropped it, since the question would wait in the queue before every handover.
+
 A test with real sockets shows that dials which are dropped for a queue are reported as turned away. The rest was only read, and no whole server was run.
 
 | Question | Answer |

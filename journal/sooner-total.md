@@ -91,3 +91,82 @@ A model that had not written these changes read them, and aimed tests at them.
 The two recounts gave the same times for 100,000 random lists, and a leader's own times were never earlier than an auditor's. Both accept a close after a stall behind shut doors, and refuse four that come too early beside one. An auditor cannot see whom a leader awaited, or that it was new, so it now accepts any close after such a stall. On real processes, two towns that were paused for 1.2 s just after the closing time waited for their dropouts, and both recounts passed.
 
 We found nothing by reading in the shortlist itself, in the followers' offers, in `line/goodbyes.go`, or in the oracle's `passesForAStraggler`. No `recover` was run.
+
+## Later than in 0.10.0
+
+Shortly before the release, `rush.json` had its total after 3.4 and 3.6 s, where 0.10.0 had 2.5 and 2.8 s. `campobasso.json` had 11.9 s against 4.8 s. **We found causes and removed one. No gain in time is established, and the loss in `rush.json` was not reproduced.**
+
+All runs had four cores of a busy machine. Its speed changed by a quarter between runs, which is more than any effect that we looked for. So each time stands beside the servers' CPU for a voter, and the counts say more. Most builds of 0.11.0 logged every dial and every question to a holder, which 0.10.0 did not. `silence.json` was not run.
+
+### The city waits for phones
+
+The slice has the city of 250,000 at three quarters of its rate, and 18 towns, for 30 s. The links, devices and dropouts are those of `rush.json`. Seed 403 ran on a disk and without IFMA, as the whole scenario had.
+
+| Seed | The city's close | `total_s` | In 0.10.0 |
+| --- | --- | --- | --- |
+| 401 | 0.47 s | 1.50 s | not run |
+| 402 | 1.73 s | 2.22 s | 2.41 s |
+| 403 | 1.96 s | 2.51 s | 2.74 s |
+
+With seed 402 the city's last voter came back 0.33 s before the closing time. Her phone took 1.3 s to join, and she had her first receipt 0.7 s after she was asked to lodge. She got in because the city was still serving others like her. With seed 403 the last receipt came at 2.1 s in both releases.
+
+So **the floor is the last dropout's phone and 0.37 s**, which is 2.1 and 2.3 s for those seeds. The total is within 0.2 s of that, and sooner than in 0.10.0. The target of 1.5 s cannot be met in every run while those voters are served.
+
+The other floor is the towns' work. A last batch and its count cost all servers 0.2 s of CPU, or 0.3 s without IFMA. For the 190 lanes of `rush.json` on 32 cores that makes 1.2 to 1.8 s. In one pair of profiles of 48 villages, the 2.5 s after the close had 9.3 s of CPU, against 7.5 s in 0.10.0. The mixes and the checks of batches cost the same. Keepers' checks of notes, system calls and handshakes had grown.
+By our reading that is the price of four keepers and four recorders of six. It does not explain a last mix that ends after 3.2 s. The whole scenario also has eight times the slice's syncs on one disk, which we could not try.
+
+### The dials
+
+Nearly all dials at a close are for the keepers' connections for bulk. A piece of over 32 KiB takes such a connection, and a transcript is the first so large that a village ever logs. The dial costs three round trips. In the traces the quorum then often counted as late, and the entry went to all keepers, with more dials.
+
+A leader now dials its quickest quorum 2 to 4.5 s before the close. `TestALeaderDialsNoKeeperAtTheClose` guards that. These runs have 40 villages in six provinces, on a disk and without IFMA. Each cell has seeds 421 and 422.
+
+| Build | Dials for bulk at the close | Batches shown, of 160 needed | `total_s` | CPU for a voter, ms |
+| --- | --- | --- | --- | --- |
+| 0.10.0, the first seed only | | | 2.62 | 21.1 |
+| Before, at c3be3975 | 490, 493 | 298, 312 | 2.94, 3.20 | 18.7, 19.0 |
+| **Dialling ahead, alone** | 349, 322 | 298, 226 | 2.85, 2.03 | 19.8, 15.8 |
+| [Fewer repeats](#what-was-not-kept), alone | 424, 470 | 162, 162 | 3.27, 2.83 | 20.0, 18.9 |
+| Both | 381, 361 | 164, 163 | 3.41, 3.23 | 19.5, 19.5 |
+
+So about a third of the dials have gone from the close. The run of 2.03 s had a faster machine. By our reading the other dials are to keepers outside the quorum, which get an entry when a loaded quorum is late, and between a keeper's followers.
+
+### Campobasso
+
+By these few runs it is a regression of a tenth to a fifth at equal speed of the machine, and the speed by itself moves the total by seconds. Its 261 processes overload four cores at the close, in both releases. All runs had seed 7, a patience of 10 s and the data in memory.
+
+| Build | `total_s`, with the CPU for a voter in ms |
+| --- | --- |
+| 0.10.0 | 5.45 (16.6), 7.65 (20.9) |
+| Before, at 55083825 | 7.11 (18.2), and 29.2 (23.0) beside a compiler. In that run one town lost its leader at the close, and nine in ten had mixed after 9.5 s |
+| Dialling ahead, fewer repeats and the remembered window | 9.85 (21.4), 8.52 (20.4), 7.67 (20.1) |
+| The same, with towns as the added keepers | 7.97 (20.0) |
+| The same, with the patience of a quorum in place of that | 8.31 (19.4), 8.32 (19.3) |
+
+The traces show this chain.
+
+1. `freeze` avoids a third keeper under one parent. With a single province, the towns that we traced therefore have three towns, the province, the region and the top office as their keepers and recorders. Any four of those include an office above. In 0.10.0 two neighbours were enough.
+2. Those nine replicas serve 84 towns, and on a full machine they got about 7% of a core each. They fall seconds behind, and batches wait for their records.
+3. The towns repeat themselves. They showed 2,431 batches where 212 were needed, and their followers joined in after 2 s.
+4. The towns leave the late keepers out, and then take them back. In one run those lists were 472 of 1,423 entries, and a list goes to all eighteen keepers. Keepers' messages were about half of all.
+
+Some 580 stranded voters also dial again in those seconds, for about a tenth of the CPU. With a machine for each office above, the second step should not happen. We have not run that.
+
+### What was not kept
+
+| Trial | Result |
+| --- | --- |
+| [Fewer repeats](fewer-repeats.patch), first part: a recorder gets a second copy of a batch only if the first is lost, or after 3 s | With busy recorders in the simulator, 4 copies in place of 16. But with two recorders dead and a replica that falls silent, the count takes 3.8 s in place of 0.8 s |
+| Its second part: a leader whose questions are answered tells its followers to go on waiting | The followers' 38 questions and two further mixes go. But if the leader gets only short messages through, the count takes 12.1 s in place of 2.1 s |
+| Both | In Campobasso 400 batches were shown in place of 2,431, and the polls halved. **No total came sooner,** and failovers may not get slower. It may still pay at full size, where packets bind |
+| [A city remembers its window](window-remembered.patch) for a minute, and mixes its three last batches together | With seed 403, and the changes above, the last of all totals came at 2.60 s against 2.62 s. The top total came 0.09 s later, since it no longer goes first |
+| [The patience of a quorum](patience-of-a-quorum.patch): keepers are late by the pace of the fourth quickest office, and not of the quickest | No fewer notes. A keeper's pace is known only once it has answered, which is too late |
+| Towns as the added keepers, where three are under one parent already | The last mix ended at 6.2 s against 6.8 to 9.4 s, but the total was no sooner, in one run. It also gives up the copy outside the province's towns |
+
+We had guessed that the mixer's repeats were the cause, since they had grown most. They were about a tenth of the messages.
+
+### What stands in the way
+
+- **The last dropouts' phones,** which alone put the total of a city past 2 s in two seeds of three.
+- **Eleven entries for each lane,** eight of them recorders', and each with a note for at least eight keepers. Fewer would take another design.
+- **Leaving keepers out under a load that all share.** That adds entries when they cost most. The rule bears on what counts as saved, so we did not touch it so near a release.

@@ -132,7 +132,7 @@ No town can have two sums or two mixes opened with its own operator's offices al
 - A liar can first leave out two of six keepers, so six are no safer than four.
 - After an order, an entry counts at fewer keepers, and only the leader has seen that order. A liar can claim one. The list would have to carry the officials' signatures, and every later reader of the log would have to know who the officials then were.
 
-[A later change](liar-beside-an-old-disk.md) ends it for one, three and six keepers, and shows what cannot be had for the rest.
+[A later change](liar-beside-an-old-disk.md) ends it for one, three and six keepers, except with keepers that an order gives up, and shows what cannot be had for the rest.
 
 **An office and its last keeper that are lost together** still lose entries. With six keepers that takes four earlier deaths and an order. In a federation of two there is no other place for a copy. In a federation of three, the choice is between one copy and a stall whenever one neighbour fails, and the fault tests require the first.
 

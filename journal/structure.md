@@ -16,3 +16,9 @@ A model's review of 0.8.0 found small files and little copied code, but dense sa
 | One copy of plumbing | A lint rule has every file replaced through `durable.Replace`. One new caller had again left out the sync of its directory. The status still gives its reasons as English, and the small histogram stays |
 
 **The line was to end smaller than it began, and did not.** It had 3,819 lines without tests. Deleting gatherings, the reserve and roll calls made room for lodging, and left 3,776. Fixing the close's last wrong answers and bounding the lodgements at a deadline took it to about 4,100.
+
+## `record` is still one package
+
+A review of 0.10.0 asked to split it by subject. We listed which of its 78 files use which names of the others. The cleanest cut takes out paper counts and decisions, which are 19 files.
+But those use the private parser of text formats, the private parts of a signed document, and a dozen private helpers of seals. Three files of the rest use them in turn. So the cut would export about thirty names, and rename the types that `audit` and `voter` return to other programs, whose users would gain nothing.
+It was not made. The package's comment now says where each subject starts.

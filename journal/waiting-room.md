@@ -56,7 +56,7 @@ Six keepers have brought the leader's link to about 48 packets a voter. In calm,
 | `narrow-surge-10` | Not run | 134; 92 | 2.17 | 226 |
 | `narrow-failover` at 140 a second | 106; 84, with a p99 of 38 s | 143; 115, with a p99 of 17 s | 3.28, and 1.53 | None |
 
-That is 80 to 84% of the capacity, as was wanted. **The targets of 1.2 dials and of a p99 under 5 s after a failover are missed.** Nothing was measured behind a proxy, at a small office, with added doors, with a hung leader, or for more than two minutes.
+That is 80 to 84% of the capacity, as was wanted. **The targets of 1.2 dials and of a p99 under 5 s after a failover are missed.** Nothing was measured at a small office or with added doors. [Later runs](#the-cases-that-nobody-had-measured) had a proxy, a hung leader and a long overload.
 
 ### Every run on the way
 
@@ -79,7 +79,7 @@ Seats follow the best rate because of a run with a city's three replicas on one 
 
 One pair of runs had a city's three replicas on a core with three busy loops, and 780 voters a second for 8 s. With the gate alone there was no backlog, and the p99 of the wait was 11 s. **With the room it was 25 s, at 219 voters a second.** That run's simulated voters lagged by 2.7 s before the room opened, so the two do not compare well. But its seats stayed at 300 while voters waited in line, since they followed one quick batch.
 
-Seats now follow the usual stay, and limit the runs only while the leader's links show that they are full. In the simulator, the waits after a moment of strain then end at 16 s in place of 23 s. The rehearsals above are from before that change. [The check](#the-check) rehearsed it, and **the room is still slower than the gate**.
+Seats now follow the usual stay, and limit the runs only while the leader's links show that they are full. In the simulator, the waits after a moment of strain then end at 16 s in place of 23 s. The rehearsals above are from before that change. [The check](#the-check) rehearsed it, and **the room was still slower than the gate**.
 
 ### The page's weight
 
@@ -124,6 +124,87 @@ In the first three, the city's replicas had one core, and 780 voters a second ca
 | The same*, with two replicas paused from 30 to 42 s | 108; 0 | 55 s, 79 s | 3.08 | 2 ms |
 | `narrow-surge-3` with the fixes above, at 31888610 | 135; 107 | 37 s, 62 s | 1.55 | 3 ms |
 
-**Where processors are the limit the room loses**, which is now *room-is-slower-than-the-gate*. The ticks show why. A pause for strained doors lasts until the line is nearly empty, and those who are called then take seconds to arrive. Opening the room only for full links would not help, since a leader that is short of processors takes its links for full too.
+**Where processors are the limit the room loses**, which was *room-is-slower-than-the-gate* until [the next section](#only-full-links-open-the-room). The ticks show why. A pause for strained doors lasts until the line is nearly empty, and those who are called then take seconds to arrive. Opening the room only for full links would not help, since a leader that is short of processors takes its links for full too.
 
 **The void run collapsed to the gate's rate, and 4,898 voters met the hard stop.** Its seal said so. Its disk stalled, and it had three elections and over 7 s without a leader. We have no ticks of it, so the cause is not known. Looking for it, we found the leader that forgot its own sheets.
+
+## Only full links open the room
+
+A third model took up the loss where processors are the limit. It logged every tick of `narrow-surge-3` without its limit on packets, with the city's three replicas and some busy loops on one core.
+
+Doors that lack processors are strained whenever those processors are busy, which is just the state that we want. The leader took that for a reason to pause, and so called in bursts. Its line swung between 70 and 950 voters. It also opened the room at 120 voters a second, before the surge had come.
+No rule of calling can beat the gate there. A dropped dial costs the processors next to nothing, and the gate always has the next voter ready, while a called voter takes seconds to come.
+
+**So the room now opens only if the leader's links have lately been full** (`Caller.isFull`). Once it is open, it calls as before. The check had said that this would not help. But in these runs no leader that lacked only processors took its links for full, even in a tenfold surge.
+
+| Option | Result |
+| --- | --- |
+| Open only for full links | Chosen. Where processors are the limit no sheet is issued, so the office is that of the gate |
+| Also pause only for full links | Taken back without a run of its own. A leader's window lapses now and then while the room works, and a queue that has been called cannot be called back |
+| Call twice as many while half the seats are empty | The model's two overloads take 79.5 and 186 s, in place of 81.5 and 192 s. The gate takes 75 and 180 s |
+| Expect a surge's turns 3 s later | 79.75 and 185 s; with the row above, 79 and 184 s. That still misses 5%, and both would call more into a full link, so neither was rehearsed |
+
+What those two would have eased is now *room-opens-slowly*. The price of the rule is that a leader must see full links at its own door, which takes over 256 voters in hand there. An office with added doors may therefore open no room, and has then the gate alone. That was not measured.
+
+Each row is one run on four cores of a busy machine. The seeds are new, and each seed's runs followed one another.
+
+| Surge, busy loops and seed | Build | Served a second, from 10 to 40 s | Wait, p50 and p99 |
+| --- | --- | --- | --- |
+| 780 a second, one loop, 11 | The old rule | 387 | 4.0 s, 16 s |
+| | The gate alone | 391 | 1.1 s, 19 s |
+| 780 a second, four loops, 12 | The old rule | 280 | 11.8 s, 27 s |
+| | The gate alone | 361 | 2.0 s, 30 s |
+| | The new rule | 388: **met** | 1.4 s, 22 s |
+| 2,600 a second, four loops, 13 | The new rule | 269: **missed** | 14.9 s, 48 s |
+| | The gate alone | 373 | 5.3 s, 44 s |
+| The same, 23 | The gate alone | 356 | 4.6 s, 44 s |
+| | The new rule | 321: **missed** | 7.1 s, 45 s |
+
+The new rule issued no sheet in any run. **Yet in both tenfold surges it was behind the gate, by 28% and 10%, and we do not know why.** In the second the whole gap arose in the first ten seconds, and while there was a backlog it served 319 a second against 248. In the first both served 260 then. The runs of seeds 12 and 13 still had the second option above, which does nothing while the room is shut.
+
+## The cases that nobody had measured
+
+All have the links of `narrow-surge-3`, whose capacity is 165 a second, so 80% is 132. Each row is one run, and the short ones mostly ran two at a time on four cores. **No case met 1.2 dials.** No seal was silent about a voter who was left out.
+
+| Case and seed | Served a second; in the worst ten | Dials | 80% of the capacity |
+| --- | --- | --- | --- |
+| `narrow-surge-3` with the old rule, 12 and 17 | 131; 91, and 131; 98 | 1.59 and 2.25 | Missed, at 79% |
+| `narrow-surge-3`, 14 | 140; 108 | 2.03 | Met, at 85% |
+| Its leader hung for 10 s, 15 | 130; 79 | 1.70 | Missed, at 79% |
+| The billboard dead for 10 s, 16 | 124; 82 | 2.65 | Missed, at 75% |
+| `narrow-surge-10`, 19 | **88; 29** | 18.3 | **Missed**, at 53%. 5,134 met the hard stop, and the seal said that it could not count |
+| Behind HAProxy, 17 | **0; 0** | 463 | **Missed.** There was no seal 180 s after the hard stop |
+| Threefold for 2 min, across a last call of 6 min, 22 | **87; 0** | 17.6 | **Missed**, at 52%, and the order was lost after 150 s. 7,846 met the hard stop, and the seal said that it could not count |
+
+The rehearsal called the last three void, since its cores were at times all busy. Two earlier runs, behind HAProxy and of a long overload, starved each other of cores and have no figures.
+
+**Behind HAProxy** no dial is dropped, and the replicas lost each other within seconds of the surge. With the old rule the room opened, and the office lost its leader all the same. That run was stopped after a minute.
+
+**A leader can call its whole queue by mistake.** Voters who join over 4 s after their call are not counted, so their turns pass for empty ones. The pace then rises, which makes more of them late. That ended the room's gain in `narrow-surge-10`, after two elections, and in the long overload. It may also explain the check's void run. It is not mended, and the office is then left with its gate. In `narrow-surge-10` the links showed as full at the first strained tick, so the old rule would have opened no sooner.
+
+**Seats grew with the stays that they caused.** That is what led the long overload there. The quickest stay was forgotten over two minutes, and all later ones were those of a full link. So the seats rose from 200 to 1,046 in 140 s, stays reached 9 s, and the leader was lost.
+[A patch](room-seats-kept.patch), which was later taken back, keeps the quickest stay while voters wait for full links. One run tried that, with the same seed and a threefold minute. Over the first 205 s of the queue its leader served 137 a second by its own count, against 110 before, and it kept the order. Its seats stayed under 320, but for moments in which the links no longer showed as full, when they reached 1,185. The other rows are from before this change, and the long overload was not run again.
+
+## The second check
+
+A model that had not written the last two changes tried to jam them.
+
+**The replaced tests are as strict.** The workload that is now marked as *room-opens-slowly* failed in the same way before the change, under its old name. The test that took that name fails with the old rule, at 94.75 s against 75 s.
+The test of an office that was full for a moment now lets nobody wait if the links have room. Its new case takes 19.8 s under both rules. If a leader no longer calls twice as many for free seats, the old test and the new both fail.
+
+Each row below is one rehearsal with the links of `narrow-surge-3`, on four cores, beside another. The old rule is the same code without the last two changes. Rates are voters a second while there was a backlog.
+
+| Case and seed | Now | The old rule |
+| --- | --- | --- |
+| Three added doors and no fault, 31 | 120, and nobody met the hard stop. The room opened 17 s later than under the old rule | 92, and 1,807 met it |
+| 60,000 residents, a surge of 500 a second, and a leader other than replica 0, 32 | 114 | 108 |
+| 150 ms more on every link of the replicas from 25 s, in place of the kill, 33 | 68, and 4,855 met the hard stop. The gate alone had 64, and 4,840 | 79, and 3,696. That run was void for busy cores |
+| Behind HAProxy, on eight cores, 34 | **0.** The leader was lost before a room opened | The room opened, and the leader was lost all the same. That run shared its cores at first |
+
+**Keeping the quickest stay has a price.** In the third row the links showed as full throughout, and the leader kept 200 seats while stays were 6 to 9 s. In a model with stays of 4 s it serves 50 a second of 240 for good, where the old rule is back at 228 in the third minute.
+No rehearsal was long enough to show that difference. A leader cannot tell the two cases apart without trying more seats, as the gate's window does, and that was not built.
+**So the change was taken back,** since it failed a test that had passed before it. The older bug stays, as *room-seats-keep-growing*, although it is probably the one that users would meet more often. This section's runs of the new rule had the patch in.
+
+**Behind the proxy the office does seal.** The machine was at most 55% busy, so the collapse is real. The crowd was stopped at 150 s, and the total came at 170 s. It had the ballots of all 875 voters with receipts. The seal listed 8,653 as not served, and said that it could not count the others. That is *overload-stops-a-town-behind-a-proxy*, whose marked test is only a model with an estimated cost for each dial.
+
+Not tried: a process without `CAP_NET_ADMIN`, whose window, by reading, shows full links in the same way; a thinner line; a failover while the room is open; and release 0.10.0, whose rehearsal cannot limit packets.

@@ -23,6 +23,9 @@ var ErrNotAsked = cannotAmend("the letter has no vote on what is open")
 // IssuedWords end each refusal of a spare letter that somebody has been given. A refusal crosses the network as text, and `admit` goes by this one.
 const IssuedWords = "has been issued already"
 
+// WithdrawnWords end each refusal of an order that comes after a withdrawal. A desk goes by them in the same way.
+const WithdrawnWords = "the vote is withdrawn"
+
 // Entitlements are what orders have changed in one referendum at one municipal office: who on its
 // roll may vote, and until when. Offices and auditors both keep them, so both follow the same rules.
 //
@@ -197,7 +200,7 @@ func (a *Entitlements) Check(o *Order) error {
 	case a.manifest.IsTest(a.referendum) && o.Withdraw == nil:
 		return ErrNotAsked
 	case a.withdrawn:
-		return cannotAmend("the vote is withdrawn")
+		return cannotAmend(WithdrawnWords)
 	case a.closed && (o.Withdraw != nil || !a.TakesLateOrders()):
 		return cannotAmend("the office has closed this referendum")
 	case o.Cancel != nil:

@@ -46,11 +46,13 @@ type Checked struct {
 	Fate Standing
 }
 
-// CheckCodes returns the codes with which a second device finds the saved and held ballots among some results.
+// CheckCodes returns the codes with which a second device finds the ballots of some results that are saved, held or dropped below the floor.
 // There is usually one. Ballots of different visits have different codes, and one that is forgotten has none.
 func CheckCodes(m *federation.Manifest, results []Result) (codes []record.CheckCode) {
 	for _, r := range results {
-		if !hasCheckCodes(m) || r.State != Saved && r.State != Held {
+		refusal, _ := errors.AsType[protocol.Refusal](r.Err)
+		isDropped := r.Receipt != nil && refusal.Code == protocol.Stranded
+		if !hasCheckCodes(m) || r.State != Saved && r.State != Held && !isDropped {
 			continue
 		}
 		if code, found := r.Receipt.CheckCode(); found && !slices.Contains(codes, code) {

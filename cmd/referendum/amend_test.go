@@ -94,6 +94,7 @@ func TestAmendmentsGuide(t *testing.T) {
 }
 
 func TestAReplacedKeyNeverComesBack(t *testing.T) {
+	long.Only(t)
 	a := startAmending(t, 12*time.Hour)
 	a.run("referendum init thief --replace --secrets north/keys/replica-0.secrets " + ownRoll + " --fingerprint '" + a.fingerprint + "'")
 	const thief = "referendum serve thief --listen thief.example.org:7100"

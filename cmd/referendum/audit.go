@@ -196,7 +196,10 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	}
 	fmt.Fprintf(w, "  %10d  ballots, from %d tokens and an electorate of %d\n", seal.Ballots(), seal.Tokens, seal.Electorate)
 	if record.Choices(m, seal.Referendum) > len(seal.Counts) { // older seals count neither
-		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed)
+		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed-seal.Voided)
+	}
+	if seal.Voided > 0 {
+		fmt.Fprintf(w, "  %10d  more were not served, and have since been registered for paper or cancelled\n", seal.Voided)
 	}
 	if m.HasPools() {
 		fmt.Fprintf(w, "  %10d  lodged their ballot; the others shuffled jointly\n", seal.Lodged)
@@ -274,8 +277,8 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		paper, _ := report.Paper(seal.Seal)
 		d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
-			"no_answer": seal.NoAnswer, "not_served": seal.NotServed, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "cut_short_non_voters": seal.NonVoters,
+			"no_answer": seal.NoAnswer, "not_served": seal.NotServed - seal.Voided, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
+			"voided": seal.Voided, "lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "cut_short_non_voters": seal.NonVoters,
 			"kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts

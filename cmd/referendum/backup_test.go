@@ -55,6 +55,7 @@ func TestBackupGuide(t *testing.T) {
 
 // NORTH and its keeper ISLE burn together, and only NORTH has a backup.
 func TestARebuiltOfficeLeavesOutALostKeeper(t *testing.T) {
+	long.Only(t)
 	k := startKeeping(t, 12*time.Hour)
 	client := remote.NewClient(k.manifest, remote.ClientConfig{})
 	defer client.Close()

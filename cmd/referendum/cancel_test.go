@@ -16,6 +16,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
 	"referendum/sig"
@@ -109,6 +110,7 @@ func TestTwoClerksCannotBothSendOneResidentToThePaperBallot(t *testing.T) {
 }
 
 func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
+	long.Only(t)
 	c := newCounter(t)
 	c.closeAllBut("--referendum park")
 	client := remote.NewClient(c.Manifest, remote.ClientConfig{})
@@ -127,6 +129,7 @@ func TestPaperIsOnlyForQuestionsThatAreStillOpen(t *testing.T) {
 }
 
 func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testing.T) {
+	long.Only(t)
 	c := newCounter(t)
 	c.closeAllBut("--referendum rail --referendum park")
 	if c.toPaper("--list " + c.write("list.csv", "id\n1\nnobody\n")) {
@@ -150,6 +153,7 @@ func TestEveryRepeatedQuestionIsExtendedAndEveryListedResidentCancelled(t *testi
 
 // The first run's order takes effect, and the clerk cannot be told.
 func TestAClerkWhoRunsCancelAgainLearnsWhatTheFirstRunDid(t *testing.T) {
+	long.Only(t)
 	c := newCounter(t)
 	cancel := func(flags, redirect string) (printed string, ok bool) {
 		printed, status := newShell(t).try(fmt.Sprintf("referendum cancel 1 --cause paper --office %s --poll-book %s/pollbook.csv --manifest %s --key %s %s %s",
@@ -192,6 +196,7 @@ func TestAListHandsOutOnePaperBallotForOneCredential(t *testing.T) {
 
 // The town and the village each number their residents from 0, and have one family name.
 func TestAListOfASharedBoxCancelsInEachPollBookOnlyItsOwn(t *testing.T) {
+	long.Only(t)
 	first, second := newCounter(t), newCounter(t)
 	s := newShell(t)
 	desk := func(c *counter) (list, cancel string) {

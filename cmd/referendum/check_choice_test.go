@@ -15,6 +15,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/voter"
@@ -27,6 +28,7 @@ func checkCodeIn(said string) string {
 }
 
 func TestASecondDeviceShowsWhatTheFirstHasCast(t *testing.T) {
+	long.Only(t)
 	const yes, no = 0, 1
 	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
 	dir := t.TempDir()

@@ -11,11 +11,13 @@ import (
 
 	"referendum/api/remote"
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 )
 
 // TestACorrectionGivesTheDeadNoLetter follows corrections.md on real processes, and tries to leave out each step.
 // The register gains a newcomer, and is otherwise never brought up to date.
 func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
@@ -35,6 +37,7 @@ func TestACorrectionGivesTheDeadNoLetter(t *testing.T) {
 
 // The organiser and the town both say that it has no orders to keep. Only its keepers can bear that out.
 func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
@@ -73,6 +76,7 @@ func TestAFalseWithoutOrdersGivesTheDeadNoLetter(t *testing.T) {
 }
 
 func TestKeepersBearOutThatATownNeverRan(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
@@ -125,10 +129,13 @@ func (c correcting) cancelAndWithdraw() {
 	}
 	c.run("referendum cancel " + onPaperInHamlet + " --cause paper --office SOUTH --poll-book hamlet/voters/pollbook.csv" + twoKeys)
 	c.expectFailure("referendum roll import residents.csv --office NORTH --corrects manifest --earlier north/voters --out early", "must first run `referendum withdraw`")
+	c.run("referendum keygen late-desk && referendum desk delegate late-desk.pub --office NORTH" + twoKeys)
 	for range 2 {
 		c.expect(c.follow(c.guide, "Withdraw the vote"), "withdrawn at 3 of 3")
 	}
 	c.expectFailure("referendum cancel "+late+" --cause paper"+northDesk+twoKeys, "the vote is withdrawn")
+	c.run("printf 'id\\n" + late + "\\n' > late.csv")
+	c.expectFailure("referendum desk scan --list late.csv --key late-desk.key"+northDesk, "UNKNOWN .*: set it aside: officials have withdrawn the vote")
 	c.expect(c.run("referendum voted "+late+northDesk), "has not voted")
 	c.code = c.codes("north")[10]
 	c.expectFailure("referendum vote rail=yes --manifest manifest --code "+c.code, "officials have withdrawn the vote")
@@ -254,6 +261,7 @@ func TestACorrectionDoesNotPassForANewVote(t *testing.T) {
 }
 
 func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
@@ -276,6 +284,7 @@ func TestATownThatIsOffHidesNoWithdrawal(t *testing.T) {
 
 // The others have set up a correction that NORTH, which has a cancellation, could not.
 func TestAFalseWithoutOrdersBarsNoTrueCorrection(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"referendum/internal/lab/cores"
+	"referendum/internal/lab/long"
 )
 
 func TestTownsWithSeparateListsFindAResidentOfBoth(t *testing.T) {
@@ -24,6 +25,7 @@ func TestTownsWithSeparateListsFindAResidentOfBoth(t *testing.T) {
 
 // NORTH has cancelled one resident by mistake, and another has moved to SOUTH. A correction leaves both off its roll.
 func TestAResidentWhomAnotherTownLeftOutIsAdmitted(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}

@@ -10,12 +10,14 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"
 )
 
 func TestAWalletAndItsReceiptsForgetTheChoice(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	dir := t.TempDir()
 	exits, vote := commandsOf(t, f, dir)

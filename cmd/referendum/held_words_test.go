@@ -4,11 +4,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/protocol"
 	"referendum/voter"
 )
@@ -23,8 +25,20 @@ func TestASecondDeviceIsNotToldThatAHeldBallotStands(t *testing.T) {
 	}
 }
 
+func TestAVoterWhoseTownMissedTheFloorIsToldOfThePaperPolls(t *testing.T) {
+	config := voter.Config{Manifest: federationtest.New(federationtest.Flat(40, 40)).Manifest}
+	q := &config.Manifest.Referenda[0]
+	for _, q.PaperCloses = range []time.Time{{}, q.Closes.Add(time.Hour)} {
+		printed := printedBy(t, func() { printResult(config, voter.Result{Err: protocol.Refusal{Code: protocol.Stranded}}) })
+		if strings.Contains(printed, "can still vote on paper") == q.PaperCloses.IsZero() {
+			t.Errorf("with paper polls until %v, she is told: %s", q.PaperCloses, printed)
+		}
+	}
+}
+
 // After the close an enquiry takes a majority, so no replica that lags can answer alone.
 func TestTheListOfQuestionsTellsOfAHeldBallot(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	_, vote := commandsOf(t, f, t.TempDir())
 	ann := f.Resident()

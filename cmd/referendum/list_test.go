@@ -2,17 +2,21 @@ package main
 
 import (
 	"encoding/base64"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/record"
 )
 
 // Nothing is sealed in those hours, and they are the only ones in which a clerk can still offer a paper ballot.
 func TestClerksListTheUnservedWhileThePaperPollsAreOpen(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	f, v := livetest.StartVillage(t, withLatePaper()), &vote{shell: newShell(t)}
@@ -43,5 +47,16 @@ func TestClerksListTheUnservedWhileThePaperPollsAreOpen(t *testing.T) {
 	v.run("referendum archive archive")
 	for _, source := range []string{"", " --archive archive"} {
 		v.expect(v.run("referendum results rail --office M0"+source), "Voting on paper was extended here until .* Court")
+	}
+
+	// Ann has taken paper since the close, so only Bob is not served, whoever says it.
+	v.expect(v.run("referendum results rail --archive archive"), "Asked in time and not served: 1\\.")
+	recounts := []string{"referendum audit archive"}
+	if _, err := os.Stat("../../verifier/node_modules"); err == nil {
+		recounts = append(recounts, "node "+must.Get(filepath.Abs("../../verifier/recount.js"))+" archive")
+	}
+	for _, recount := range recounts {
+		v.expect(v.run(recount), " 1  asked in time and were not served\n +1  more were not served, and have since")
+		v.expect(v.run(recount+" --json"), `"not_served": ?1,`, `"voided": ?1\b`)
 	}
 }

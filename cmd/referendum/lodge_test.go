@@ -10,11 +10,13 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/voter"
 )
 
 // The first question reaches its floor, and the second does not.
 func TestLodgeAndVerify(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
 	dir := t.TempDir()
 	in := func(name string) string { return filepath.Join(dir, name) }

@@ -9,6 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/clerk"
 	"referendum/voter"
 )
@@ -29,6 +30,7 @@ func printedBy(t testing.TB, command func()) string {
 }
 
 func TestANoticeGoesFromTheVoterToThePublic(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	dir, rail := t.TempDir(), &f.Manifest.Referenda[0]
 	archive, walletFile := filepath.Join(dir, "archive"), filepath.Join(dir, "ann")

@@ -10,10 +10,12 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 )
 
 // TestPaper follows docs/guides/paper.md on real processes. ISLE is lost for good, and other replicas are killed on the way.
 func TestPaper(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const keys = " --key chair.key --key clerk.key"
 	v, paper := &vote{shell: newShell(t)}, readGuide(t, "paper.md")

@@ -9,12 +9,14 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/clerk"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
 
 func TestAClerksReinstatementListsTheWithdrawnBallot(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	client, dir, ann := remote.NewClient(f.Manifest, remote.ClientConfig{}), t.TempDir(), f.Resident()
 	defer client.Close()

@@ -12,12 +12,14 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/vault"
 	"referendum/sig"
 )
 
 // TestReplaceAnOfficial follows docs/guides/replace-official.md on real processes, and goes on to a certified and audited result.
 func TestReplaceAnOfficial(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const north, isle, top = 0, 1, 2
 	v, guide := &vote{shell: newShell(t)}, readGuide(t, "replace-official.md")

@@ -8,10 +8,12 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 )
 
 // The answer to a first reading can be lost just before the polls close. Its cards are registered all the same.
 func TestATrayCanBeReadAgainAfterThePollsHaveClosed(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	f, v := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}), &vote{shell: newShell(t)}

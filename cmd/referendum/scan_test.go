@@ -17,6 +17,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/cores"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -49,6 +50,7 @@ func withLatePaper() federation.DraftReferendum {
 // Forty residents vote online while their cards are scanned and a replica dies. After the online close all cards
 // come again, in paper hours that officials have extended.
 func TestNobodyCountsTwiceAtARealDesk(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Cleanup(cores.Take())
 	const first, racers, late = 100, 40, 5

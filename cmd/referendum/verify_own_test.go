@@ -14,6 +14,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/internal/timing"
 	"referendum/record"
 	"referendum/voter"
@@ -52,6 +53,7 @@ func shuffleAlike(t *testing.T, f *livetest.Federation) []ballotOf {
 
 // Every office is honest here, and only the voters' devices cheat or are broken. Every victim wants to vote no.
 func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
+	long.Only(t)
 	const yes, no = 0, 1
 	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	f.Bustle()

@@ -8,11 +8,13 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 	"referendum/record"
 )
 
 // The first question reaches its floor, and the second does not.
 func TestVoteAndVerifySayWhatOfficialsHaveDone(t *testing.T) {
+	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"}, federation.DraftReferendum{ID: "park", Question: "Park?"})
 	dir := t.TempDir()
 	exits, _ := commandsOf(t, f, dir)

@@ -65,6 +65,10 @@ func printResult(config voter.Config, result voter.Result) {
 		fmt.Fprintf(stdout, " (%s is %s)", referendum.ID, openingHours(config.Manifest, referendum.Opens, referendum.Closes))
 	case protocol.Cancelled:
 		fmt.Fprint(stdout, "\n  "+cancelledWords)
+	case protocol.Stranded:
+		if !referendum.PaperCloses.IsZero() {
+			fmt.Fprint(stdout, "\n  If your office's paper polls are open, you can still vote on paper.")
+		}
 	case protocol.Served:
 		if errors.Is(result.Err, voter.ErrHeldElsewhere) {
 			fmt.Fprint(stdout, "\n  "+heldElsewhere)

@@ -8,9 +8,11 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/lab/long"
 )
 
 func TestARefusedWithdrawalIsNotToBeRepeated(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const top = 2
 	v := &vote{shell: newShell(t)}

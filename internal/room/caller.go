@@ -111,8 +111,8 @@ func (c *Caller) Published(at time.Time) {
 	}
 }
 
-// IsNarrow reports whether the links have lately been the limit. Only those serve fewer for being overrun. Otherwise the
-// seats grow with the stay until the doors hold voters back, since too few seats could never show what the office can do.
+// IsNarrow reports whether the links have lately been the limit. Only those serve fewer for being overrun, so only then does the
+// room open. Otherwise the seats grow with the stay, since too few could never show what the office can do.
 func (c *Caller) IsNarrow() bool { return c.now.Sub(c.narrowAt) < linger }
 
 func (c *Caller) stay() time.Duration {
@@ -199,12 +199,13 @@ func (c *Caller) measure(now time.Time) {
 
 func (c *Caller) isFresh(now time.Time) bool { return now.Sub(c.out.At) < protocol.SheetFresh }
 
-// isFull reports whether voters are being held up, so that a waiting room delays nobody whom the office could have served.
+// isFull reports whether voters are being held up by full links. A dial that is dropped costs the processors next to nothing,
+// so where those are the limit the gate keeps them busy, and a waiting room could only leave seats empty.
 func (c *Caller) isFull(seen Sight) bool {
 	if float64(seen.InHand) <= 2*c.Seats() || c.roomyAt.IsZero() {
 		c.roomyAt = c.now
 	}
-	return seen.Strained && 2*seen.InHand >= c.Batch || c.now.Sub(c.roomyAt) >= crowdedFor
+	return c.IsNarrow() && (seen.Strained && 2*seen.InHand >= c.Batch || c.now.Sub(c.roomyAt) >= crowdedFor)
 }
 
 // Call takes in a tick, and returns the sheet to publish, if there is one. The function gives a sheet's life, from the last turn that it calls.

@@ -21,6 +21,7 @@ const capacity = 240
 type model struct {
 	perSecond int                         // who come, for a minute
 	billboard func(at time.Duration) bool // whether it takes sheets
+	wide      bool                        // its links have room, and its processors let in only a second's voters at a time
 }
 
 // play returns the number in hand at each tick until all are served, and the sheets.
@@ -39,8 +40,12 @@ func (m model) play() (inHand []int, sheets []protocol.Sheet) {
 		if sheet := read[len(read)-int(way/Tick)]; sheet.Lag > 0 {
 			called = calledBy(sheet, now.Add(-way))
 		}
+		strained := false
 		waiting = slices.DeleteFunc(waiting, func(v comer) bool {
 			joins := v.began.Before(now) && !v.turn.After(called)
+			if joins && m.wide && len(seated) >= capacity {
+				joins, strained = false, true
+			}
 			if joins {
 				c.Admit(v.began, v.turn)
 				seated = append(seated, now)
@@ -51,7 +56,7 @@ func (m model) play() (inHand []int, sheets []protocol.Sheet) {
 			c.Served(min(now.Sub(seated[0]), time.Second))
 			seated = seated[1:]
 		}
-		if sheet, full := c.Call(Sight{now, len(seated), len(seated) > 4*capacity, true}, func(time.Time) time.Duration { return 30 * time.Second }); full {
+		if sheet, full := c.Call(Sight{now, len(seated), strained || len(seated) > 4*capacity, !m.wide}, func(time.Time) time.Duration { return 30 * time.Second }); full {
 			if sheets = append(sheets, sheet); m.billboard == nil || m.billboard(now.Sub(start)) {
 				c.Published(sheet.At)
 				out = sheet
@@ -70,7 +75,7 @@ func TestACalmOfficeNeverCalls(t *testing.T) {
 
 func TestAFullOfficeKeepsItsSeatsFilledHoweverManyWait(t *testing.T) {
 	blinks := func(at time.Duration) bool { return at < 40*time.Second || at >= 50*time.Second }
-	for _, m := range []model{{300, nil}, {720, nil}, {2400, nil}, {720, blinks}} {
+	for _, m := range []model{{perSecond: 300}, {perSecond: 720}, {perSecond: 2400}, {perSecond: 720, billboard: blinks}} {
 		inHand, _ := m.play()
 		took, least := time.Duration(len(inHand))*Tick, 60*time.Second*time.Duration(m.perSecond)/capacity
 		if most := slices.Max(inHand[30*time.Second/Tick:]); most > 4*capacity || took > least*5/4 {
@@ -81,13 +86,60 @@ func TestAFullOfficeKeepsItsSeatsFilledHoweverManyWait(t *testing.T) {
 
 // Where the processors are the limit, a dial that is dropped costs next to nothing, so the gate alone keeps an office at its capacity.
 func TestARoomServesAsManyAsTheGateWhereProcessorsAreTheLimit(t *testing.T) {
-	known.Bug(t, "room-is-slower-than-the-gate", `it took \S+, and the gate`)
+	expectTheGatesRate(t, true)
+}
+
+// The links may show queues or losses for another cause, and then a room opens although the gate alone would do.
+func TestARoomThatOpensNeedlesslyServesAsManyAsTheGate(t *testing.T) {
+	known.Bug(t, "room-opens-slowly", `it took \S+, and the gate`)
+	expectTheGatesRate(t, false)
+}
+
+func expectTheGatesRate(t *testing.T, wide bool) {
+	t.Helper()
 	for _, perSecond := range []int{300, 720} {
-		inHand, _ := model{perSecond: perSecond}.play()
+		inHand, _ := model{perSecond: perSecond, wide: wide}.play()
 		took, least := time.Duration(len(inHand))*Tick, 60*time.Second*time.Duration(perSecond)/capacity
 		if took > least*21/20 {
 			t.Errorf("at %d a second it took %v, and the gate %v", perSecond, took, least)
 		}
+	}
+}
+
+// On full links each voter stays for as long as it takes to serve all who are in hand.
+func TestSeatsDoNotGrowWithTheStaysThatTheyCause(t *testing.T) {
+	known.Bug(t, "room-seats-keep-growing", `it has \d+ seats`)
+	c, start := Caller{Batch: 100}, federationtest.Opens
+	c.Inherit(protocol.Sheet{At: start, Lag: time.Hour, Life: time.Minute}, capacity, time.Second, start)
+	for since := Tick; since < 10*time.Minute; since += Tick {
+		for range capacity / int(time.Second/Tick) {
+			c.Served(time.Duration(c.Seats()) * time.Second / capacity)
+		}
+		sheet, _ := c.Call(Sight{start.Add(since), int(c.Seats()), false, true}, func(time.Time) time.Duration { return time.Minute })
+		if c.Published(sheet.At); c.Seats() > 2*capacity {
+			t.Fatalf("after %v it has %.0f seats", since, c.Seats())
+		}
+	}
+}
+
+// The links still carry as many, but each voter now stays for 4 s, as when the ways between the replicas have become long.
+func TestSeatsGrowWithStaysThatHaveAnotherCause(t *testing.T) {
+	const longStay = 4 * time.Second
+	c, start := Caller{Batch: 100}, federationtest.Opens
+	c.Inherit(protocol.Sheet{At: start, Lag: time.Hour, Life: time.Minute}, capacity, time.Second, start)
+	done := 0.0
+	for since := Tick; since < 5*time.Minute; since += Tick {
+		stay := max(longStay, time.Duration(c.Seats())*time.Second/capacity)
+		for done += c.Seats() * Tick.Seconds() / stay.Seconds(); done >= float64(c.Batch); done -= float64(c.Batch) {
+			for range c.Batch {
+				c.Served(stay)
+			}
+		}
+		sheet, _ := c.Call(Sight{start.Add(since), int(c.Seats()), false, true}, func(time.Time) time.Duration { return time.Minute })
+		c.Published(sheet.At)
+	}
+	if needed := 0.8 * capacity * longStay.Seconds(); c.Seats() < needed {
+		t.Errorf("it has %.0f seats, and needs %.0f", c.Seats(), needed)
 	}
 }
 

@@ -32,9 +32,9 @@ type Rule struct {
 	// Farthest is the longest round trip that the office has seen of a voter. It can only make
 	// the office wait longer, so an auditor leaves it out.
 	Farthest time.Duration
-	// Led is since when the leader has known every voter for whom the office may be waiting: its doors have told it that no other is
-	// on the way. Trouble that began earlier always counts. That too can only make the office wait longer, and an auditor leaves it out.
-	Led time.Duration
+	// AllKnownSince is since when the leader has known every voter for whom the office may be waiting, because its doors have told it that no
+	// other is on the way. Trouble that began earlier always counts. That too can only make the office wait longer, and an auditor leaves it out.
+	AllKnownSince time.Duration
 	// Lenient gives a report as long at a calm office as at any other. Manifests before version 6
 	// need that, because their closing times were chosen with that wait in mind.
 	Lenient bool
@@ -69,7 +69,7 @@ func (r Rule) Judge(list List) Verdict {
 	for at, i := range list {
 		// An office that goes down behind shut doors keeps out nobody whom it would have let in. It is open only
 		// for voters whom it has met, and its leader waits for those by name. A full door may have held somebody since before they shut.
-		if i.From > max(r.Closes, madeUp, r.Led) && !slices.ContainsFunc(list[at:], func(later Interruption) bool { return later.Cause == Full }) {
+		if i.From > max(r.Closes, madeUp, r.AllKnownSince) && !slices.ContainsFunc(list[at:], func(later Interruption) bool { return later.Cause == Full }) {
 			break
 		}
 		// Once every punctual voter has got in, what voters show is only about latecomers. But the office's own

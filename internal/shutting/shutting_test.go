@@ -50,7 +50,7 @@ func TestWhenTheDoorsShut(t *testing.T) {
 }
 
 func TestANewLeaderMakesUpForTroubleBehindShutDoors(t *testing.T) {
-	if v := (Rule{Office: small, Closes: 8 * sec, Led: 10 * sec}).Judge(List{{Down, 9 * sec, 10 * sec}}); v.Shuts != 34*sec {
+	if v := (Rule{Office: small, Closes: 8 * sec, AllKnownSince: 10 * sec}).Judge(List{{Down, 9 * sec, 10 * sec}}); v.Shuts != 34*sec {
 		t.Errorf("%+v", v)
 	}
 }
@@ -67,9 +67,9 @@ func TestAnInterruptionCanOnlyAddTime(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	upTo := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
 	for range 10_000 {
-		rule := Rule{Office: timing.Office{Replicas: 3, Large: rng.IntN(2) == 0}, Closes: upTo(3 * time.Minute), Led: time.Hour}
+		rule := Rule{Office: timing.Office{Replicas: 3, Large: rng.IntN(2) == 0}, Closes: upTo(3 * time.Minute), AllKnownSince: time.Hour}
 		if rng.IntN(2) == 0 {
-			rule.Led = upTo(4 * time.Minute)
+			rule.AllKnownSince = upTo(4 * time.Minute)
 		}
 		var list List
 		span, longest := time.Minute<<rng.IntN(5), sec<<rng.IntN(7)
@@ -78,7 +78,7 @@ func TestAnInterruptionCanOnlyAddTime(t *testing.T) {
 			from := upTo(span) - time.Minute
 			i := Interruption{Cause: Cause(rng.IntN(len(Causes))), From: from, To: from + upTo(longest)}
 			list = list.With(i, rule.Office)
-			if i.Cause == Full || i.Cause == Down && i.From <= max(before.Shuts, before.MadeUp, rule.Led) {
+			if i.Cause == Full || i.Cause == Down && i.From <= max(before.Shuts, before.MadeUp, rule.AllKnownSince) {
 				back = max(back, i.Back(rule.Office))
 			}
 			for _, listed := range list {

@@ -262,7 +262,38 @@ func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
 // office's voters run on both of the last two.
 func TestSeveralMachines(t *testing.T) {
 	long.Only(t)
-	base, local := optionsFor(t, filepath.Join("testdata", "cluster.json")), plan.Local()
+	partials := onFiveMachines(t, "cluster.json")
+	r := passed(t, partials...)
+	if len(partials[3].Queues) != 1 || len(partials[4].Queues) != 1 || r.Server.Processes != 12 || r.Service.Count == 0 {
+		t.Errorf("shared offices: %d and %d; server %+v; service %v", len(partials[3].Queues), len(partials[4].Queues), r.Server, r.Service)
+	}
+	if r.Enquiries.Made < r.Voters.Simulated*2/5 || r.Enquiries.Failed > r.Enquiries.Made/10 {
+		t.Errorf("half of %d voters have browsers, and the enquiries are %+v", r.Voters.Simulated, r.Enquiries)
+	}
+	if without, err := report.Merge(partials[:4]); err != nil || without.Passed() {
+		t.Errorf("a report without one machine's part passed: %v", err)
+	}
+}
+
+// Two of each office's three replicas are off from 2 to 6 s. Machine 1 is started again at 3 s, and must wait.
+func TestMachinesLosePower(t *testing.T) {
+	long.Only(t)
+	r := passed(t, onFiveMachines(t, "power.json")...)
+	if len(r.FaultsDealt) != 4 || slices.ContainsFunc(r.FaultsDealt, func(f report.Fault) bool { return len(f.Replicas) != 2 }) {
+		t.Errorf("faults: %+v", r.FaultsDealt)
+	}
+	if saved := r.Ballots.EachSecond[3:6]; slices.Max(saved) > 0 {
+		t.Errorf("ballots were saved without a majority: %v", saved)
+	}
+	if r.AfterPower.Count == 0 || r.AfterPower.Count != r.ServiceFaulted.Count || r.Service.Count == 0 {
+		t.Errorf("after the power %v; faulted %v; the others %v", r.AfterPower, r.ServiceFaulted, r.Service)
+	}
+}
+
+// onFiveMachines rehearses with three machines for servers and two for voters. It stops machine 1 at 3 s, and starts it again.
+func onFiveMachines(t *testing.T, name string) []*report.Partial {
+	t.Helper()
+	base, local := optionsFor(t, filepath.Join("testdata", name)), plan.Local()
 	var list strings.Builder
 	for i, role := range []string{"servers", "servers", "servers", "voters", "voters"} {
 		fmt.Fprintf(&list, "%s:%d 2 %s\n", local.Name, local.Port+100*i, role)
@@ -302,18 +333,9 @@ func TestSeveralMachines(t *testing.T) {
 	reported.Wait()
 	dismiss()
 	if running.Wait(); t.Failed() {
-		return
+		t.FailNow()
 	}
-	r := passed(t, partials...)
-	if len(partials[3].Queues) != 1 || len(partials[4].Queues) != 1 || r.Server.Processes != 12 || r.Service.Count == 0 {
-		t.Errorf("shared offices: %d and %d; server %+v; service %v", len(partials[3].Queues), len(partials[4].Queues), r.Server, r.Service)
-	}
-	if r.Enquiries.Made < r.Voters.Simulated*2/5 || r.Enquiries.Failed > r.Enquiries.Made/10 {
-		t.Errorf("half of %d voters have browsers, and the enquiries are %+v", r.Voters.Simulated, r.Enquiries)
-	}
-	if without, err := report.Merge(partials[:4]); err != nil || without.Passed() {
-		t.Errorf("a report without one machine's part passed: %v", err)
-	}
+	return partials
 }
 
 func interruptAt(ctx context.Context, t *testing.T, o Options, at time.Time) {

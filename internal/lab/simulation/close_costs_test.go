@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
@@ -21,17 +22,7 @@ func TestWhatACloseCosts(t *testing.T) {
 		}
 		return entries
 	}
-	before, syncs, aboutRecords := recorded(), 0, 0
-	for _, office := range s.Offices {
-		for _, m := range office {
-			m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
-				if op == world.Sync {
-					syncs++
-				}
-				return world.None
-			}
-		}
-	}
+	before, syncs, aboutRecords := recorded(), countSyncs(s), 0
 	s.Tap(func(e world.Event) {
 		if e.Kind == world.Sent && (aboutKeys(e) || e.Message == host.KindAmongHolders) {
 			aboutRecords++
@@ -44,7 +35,7 @@ func TestWhatACloseCosts(t *testing.T) {
 	}
 	expectCountWithin(t, s, time.Second)
 	expect("simulated milliseconds", int((s.Now() - heldCloses).Milliseconds()), 100)
-	expect("syncs until the seal", syncs, 150)
+	expect("syncs until the seal", *syncs, 150)
 	s.Pass(5 * time.Second) // in which recorders pass the batch on
 	expect("entries of recorders", recorded()-before, 8)
 	expect("messages to, from and among recorders", aboutRecords, 100)
@@ -70,5 +61,31 @@ func TestASpareStandsInForARecorderThatIsLate(t *testing.T) {
 			return e.Machine.Office == late && e.Peer.Office == late && e.Message == host.KindLog
 		}
 		expectCountWithin(t, s, 450*time.Millisecond)
+	}
+}
+
+// The simulator has no connections, so this takes the first message for bulk between two replicas for a dial.
+func TestALeaderDialsNoKeeperAtTheClose(t *testing.T) {
+	t.Parallel()
+	const closes, voters = 30 * time.Second, 100
+	s, large := newUplinkTown(t, 1, 3, voters, closes), 0
+	connected := map[[2]federation.ReplicaID]bool{}
+	s.Tap(func(e world.Event) {
+		if e.Kind != world.Sent || e.Message != host.KindCopy || e.Machine.Office != leaf || e.Peer.Office == leaf {
+			return
+		}
+		way := [2]federation.ReplicaID{e.Machine, e.Peer}
+		if s.Now() < closes {
+			connected[way] = true
+		} else if large++; !connected[way] {
+			t.Errorf("%v dials %v", e.Machine, e.Peer)
+		}
+	})
+	for i := range voters { // one at a time, so that no entry is large
+		passUntil(s, time.Duration(i)*100*time.Millisecond)
+		addPoolVoters(s, 1)
+	}
+	if passUntil(s, closes+time.Second); s.Seal(leaf, 0) == nil || large == 0 {
+		t.Errorf("the seal is %v after %d large messages", s.Seal(leaf, 0), large)
 	}
 }

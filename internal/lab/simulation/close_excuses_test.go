@@ -37,7 +37,7 @@ func TestLostGoodbyesHoldUpNoVillage(t *testing.T) {
 	}
 }
 
-// The programs of three voters are ended within a second, just before a failover, and nobody comes after them.
+// The programs of three voters are ended within a second, just before a failover, and only three others get through after it.
 func TestThreeWhoQuitTogetherHoldUpNoVillage(t *testing.T) {
 	known.Bug(t, "lost-goodbyes-pass-for-a-blackout", `closed-late=1m0\.\d+s`)
 	t.Parallel()
@@ -53,7 +53,6 @@ func TestLostGoodbyesOfHeldVotersHoldUpNoVillage(t *testing.T) {
 
 // The only one who gets in before the closing time says that he began while others still got through.
 func TestAVillageBelievesOneWhoBeganBeforeItsLull(t *testing.T) {
-	known.Bug(t, "outage-without-a-trace", `q1:unserved=2\(`)
 	t.Parallel()
 	closeUnexcused(t, 8000749, drawVillage(8000749))
 }

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,17 +37,7 @@ func TestWhatAVoterCosts(t *testing.T) {
 			voters := addHonest(s, each.voters, from, from+each.span)
 			s.Pass(from)
 			applied := func() uint64 { return simulation.NodeOn(s.Leader(leaf)).Replica().Applied }
-			before, syncs, messages := applied(), 0, 0
-			for _, office := range s.Offices {
-				for _, m := range office {
-					m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
-						if op == world.Sync {
-							syncs++
-						}
-						return world.None
-					}
-				}
-			}
+			before, syncs, messages := applied(), countSyncs(s), 0
 			s.Tap(func(e world.Event) {
 				if e.Kind == world.Sent {
 					messages++
@@ -60,11 +51,25 @@ func TestWhatAVoterCosts(t *testing.T) {
 				}
 			}
 			expect("entries", int(applied()-before), each.entries)
-			expect("syncs", syncs, each.syncs)
+			expect("syncs", *syncs, each.syncs)
 			expect("messages", messages, each.messages)
 			expectSaved(t, s, voters)
 		})
 	}
+}
+
+// countSyncs counts those of all replicas from now on.
+func countSyncs(s *simulation.Simulation) *int {
+	syncs := new(int)
+	for _, m := range slices.Concat(s.Offices...) {
+		m.Disk.Mishap = func(_ string, op world.Op) world.Mishap {
+			if op == world.Sync {
+				*syncs++
+			}
+			return world.None
+		}
+	}
+	return syncs
 }
 
 // A village's leader falls silent a second after a voter has left. The next may come at any moment, so the followers must be as quick as in a town.

@@ -252,6 +252,28 @@ func TestADoorWithoutALeaderHandsItsJoinsToThoseThatItReaches(t *testing.T) {
 	expectCounts(t, s, 0, 0, len(s.Voters))
 }
 
+// An added door that hears both followers goes on giving tickets.
+func TestAnAddedDoorWithoutALeaderHandsItsJoinsToThoseThatItReaches(t *testing.T) {
+	t.Parallel()
+	s := newLongCity(t)
+	s.Pass(sec)
+	leader := s.Leader(leaf).ID
+	s.Drop = func(e world.Event) bool {
+		return e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine == leader && e.Peer.Replica == 3 || e.Peer == leader && e.Machine.Replica == 3)
+	}
+	s.Pass(sec / 2)
+	tickets := countTickets(s)
+	for _, v := range addHonest(s, 10, 0, 0) {
+		s.After(sec/2, v.Quit)
+	}
+	if s.Pass(3 * time.Minute); *tickets != len(s.Voters) {
+		t.Fatalf("%d voters got tickets", *tickets)
+	}
+	s.Drop = nil
+	finishVote(t, s)
+	expectCounts(t, s, 0, 0, len(s.Voters))
+}
+
 func failBooks(s *simulation.Simulation) {
 	for _, m := range s.Offices[leaf] {
 		m.Disk.Mishap = func(file string, op world.Op) world.Mishap {
@@ -395,19 +417,30 @@ func TestACloseCountsOnlyWithTheSecondsOfAMajority(t *testing.T) {
 // laterClose is so long after the joins that the office does not wait for their voters.
 const laterClose = 3 * time.Minute
 
-// The office loses its power a moment after their joins, and one replica comes back without its disk. They never return.
 func TestAPowerCutThatEndsOneDiskForgetsNobody(t *testing.T) {
 	t.Parallel()
+	cutPowerAfterJoins(t, func(replica, chosen int) bool { return replica == chosen })
+}
+
+func TestAPowerCutThatEndsTwoDisksForgetsNobody(t *testing.T) {
+	t.Parallel()
+	cutPowerAfterJoins(t, func(replica, chosen int) bool { return replica != chosen })
+}
+
+// cutPowerAfterJoins has the office lose its power a moment after some joins, whose voters never return.
+// Some replicas come back without their disks. It tries each door, with each replica as the chosen one.
+func cutPowerAfterJoins(t *testing.T, losesDisk func(replica, chosen int) bool) {
 	for at := range 3 {
-		for lost := range 3 {
-			t.Run(fmt.Sprint("door ", at, " disk ", lost), func(t *testing.T) {
+		for chosen := range 3 {
+			t.Run(fmt.Sprint("door ", at, " disk ", chosen), func(t *testing.T) {
 				s := newTown(t, 1, 200, laterClose)
 				joinAndGiveUp(t, s, at)
-				for _, m := range s.Offices[leaf] {
-					m.CutPower()
+				for i, m := range s.Offices[leaf] {
+					if m.CutPower(); losesDisk(i, chosen) {
+						m.Disk.Restore(nil)
+					}
 					s.After(3*sec, m.Start)
 				}
-				s.Offices[leaf][lost].Disk.Restore(nil)
 				s.Pass(laterClose)
 				finishVote(t, s)
 				expectCounts(t, s, 0, 0, len(s.Voters))
@@ -451,15 +484,20 @@ func TestAMajorityOfFiveHasEachJoin(t *testing.T) {
 	}
 }
 
+// peerMessagesOf picks those between one replica and the rest of the town.
+func peerMessagesOf(replica int) func(world.Event) bool {
+	return func(e world.Event) bool {
+		return e.Message != 0 && e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine.Replica == replica || e.Peer.Replica == replica)
+	}
+}
+
 // One follower has stood still for a while, and comes back only as the leader fails for good.
 func TestTheLeaderSendsItsOwnDoorsJoinsToAFollowerThatWorks(t *testing.T) {
 	t.Parallel()
 	for away := 1; away <= 2; away++ {
 		s := newTown(t, 1, 200, laterClose)
 		s.After(3*sec, func() {
-			s.Drop = func(e world.Event) bool {
-				return e.Message != 0 && e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine.Replica == away || e.Peer.Replica == away)
-			}
+			s.Drop = peerMessagesOf(away)
 		})
 		joinAndGiveUp(t, s, 0)
 		s.Offices[leaf][0].Kill()
@@ -470,28 +508,6 @@ func TestTheLeaderSendsItsOwnDoorsJoinsToAFollowerThatWorks(t *testing.T) {
 	}
 }
 
-// The office loses its power a moment after their joins, and only one replica comes back with its disk.
-func TestAPowerCutThatEndsTwoDisksForgetsNobody(t *testing.T) {
-	t.Parallel()
-	for at := range 3 {
-		for kept := range 3 {
-			t.Run(fmt.Sprint("door ", at, " disk ", kept), func(t *testing.T) {
-				s := newTown(t, 1, 200, laterClose)
-				joinAndGiveUp(t, s, at)
-				for i, m := range s.Offices[leaf] {
-					if m.CutPower(); i != kept {
-						m.Disk.Restore(nil)
-					}
-					s.After(3*sec, m.Start)
-				}
-				s.Pass(laterClose)
-				finishVote(t, s)
-				expectCounts(t, s, 0, 0, len(s.Voters))
-			})
-		}
-	}
-}
-
 // One follower is cut off as the first join comes, so the leader cannot know of it. The leader then fails for good.
 func TestAFollowerThatHasJustBeenCutOffCostsNoJoin(t *testing.T) {
 	t.Parallel()
@@ -499,9 +515,7 @@ func TestAFollowerThatHasJustBeenCutOffCostsNoJoin(t *testing.T) {
 		s := newTown(t, 1, 200, laterClose)
 		s.Tap(func(e world.Event) {
 			if framed(world.FrameIn, protocol.KindJoin)(e) {
-				s.Drop = func(e world.Event) bool {
-					return e.Message != 0 && e.Machine.Office == leaf && e.Peer.Office == leaf && (e.Machine.Replica == away || e.Peer.Replica == away)
-				}
+				s.Drop = peerMessagesOf(away)
 			}
 		})
 		joinAndGiveUp(t, s, 0)

@@ -196,3 +196,35 @@ func TestStragglersAtABusyOfficeAddNoSecondWayBack(t *testing.T) {
 	expectSaved(t, s, s.Voters)
 	expectClosedBy(t, s, 0, mended+26*sec)
 }
+
+// A proxy fails under six who are staying for the floor, and keeps out thirty more until after the closing time.
+// Two on another network get through meanwhile. They are too few to make up for the six, with a failover as without.
+func TestAFailoverDropsNoDoubtOfAProxyThatHasFailedForSome(t *testing.T) {
+	t.Parallel()
+	const fails = townLastCall - 12*sec
+	for _, failover := range []time.Duration{0, fails + 4*sec, fails + 8*sec} {
+		t.Run(fmt.Sprint(failover), func(t *testing.T) {
+			t.Parallel()
+			s, cuts := newTown(t, 1, 200, townCloses), 0
+			addHonest(s, 6, sec, 2*sec)
+			addHonest(s, 30, fails+sec, townLastCall-sec)
+			behindProxy := len(s.Voters)
+			s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
+				if v.Number < behindProxy {
+					return newDeaf(session, &cuts)
+				}
+				return session
+			}
+			s.After(fails, func() { cuts = 1 })
+			s.After(townCloses+10*sec, func() { cuts = 0 })
+			for range 2 {
+				arriving(s, max(failover, fails+4*sec)+2*sec, 20*time.Millisecond).AsksLater = true
+			}
+			if failover != 0 {
+				failOver(s, failover)
+			}
+			s.Pass(townCloses + 10*sec)
+			expectSaved(t, s, s.Voters)
+		})
+	}
+}

@@ -27,10 +27,11 @@ type paperPromises struct {
 	ballots    map[entitlement]map[merkle.Hash]bool
 	formerly   map[letter]letter // the same resident's earlier letter
 	reinstated map[letter]bool
+	awaited    map[letter]*record.Order // the reinstatements that a clerk has sent, and of which she has not heard yet
 }
 
 func newPaperPromises() paperPromises {
-	return paperPromises{map[entitlement]map[merkle.Hash]bool{}, map[letter]letter{}, map[letter]bool{}}
+	return paperPromises{map[entitlement]map[merkle.Hash]bool{}, map[letter]letter{}, map[letter]bool{}, map[letter]*record.Order{}}
 }
 
 func (s *Simulation) letterOf(office int, credential sig.PublicKey) letter {
@@ -47,12 +48,35 @@ func (s *Simulation) Accepted(order *record.Order, credential sig.PublicKey, ref
 	s.paper.ballots[e][order.Hash()] = true
 }
 
+// Sent notes that a clerk sends an order.
+func (s *Simulation) Sent(order *record.Order) {
+	if order.Reinstate == nil {
+		return
+	}
+	if l := s.letterOf(order.Office, order.Reinstate.Credential); !s.paper.reinstated[l] {
+		s.paper.awaited[l] = order
+	}
+}
+
+// isReinstated reports whether some replica confirms a clerk's reinstatement of a letter. Its voter can learn of that before the clerk does.
+func (s *Simulation) isReinstated(l letter) bool {
+	confirms := func(node Node) bool {
+		rights, err := node.Rights(s.Federation.Rolls[l.office].Key(l.voter))
+		return err == nil && rights.Reinstated > 0
+	}
+	if order := s.paper.awaited[l]; order != nil && slices.ContainsFunc(s.Running(l.office), confirms) {
+		s.CarriedOut(order)
+	}
+	return s.paper.reinstated[l]
+}
+
 // CarriedOut notes that some replica has confirmed an order.
 func (s *Simulation) CarriedOut(order *record.Order) {
 	switch spare, issues := order.Issues(); {
 	case order.Reinstate != nil:
 		l := s.letterOf(order.Office, order.Reinstate.Credential)
 		s.paper.reinstated[l] = true
+		delete(s.paper.awaited, l)
 		maps.DeleteFunc(s.promises.standings, func(e entitlement, said record.Standing) bool { return letter{e.office, e.voter} == l && said.Held() })
 	case issues && order.Cancel != nil:
 		s.paper.formerly[s.letterOf(order.Office, spare)] = s.letterOf(order.Office, order.Cancel.Credential)

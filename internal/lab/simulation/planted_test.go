@@ -140,7 +140,7 @@ var plantedBugs = []struct {
 	{"a leader that logs no waiters", "TestAFailoverForgetsNobodyWhoHadJustJoined", "voters not served", []patch{{
 		lineDir + "line.go", "l.keepWaiters()", "if !BUG { @ }",
 	}, {
-		"internal/node/municipal/guestbook/guestbook.go", "b.Box.Unlogged(voter, r.Waiter); r.Lanes == 0", "@ || BUG", // or the doors would hand them in
+		"internal/node/municipal/guestbook/guestbook.go", "b.unlogged(voter, r.Waiter); r.Lanes == 0", "@ || BUG", // or the doors would hand them in
 	}}},
 	{"a waiter whose word was not taken", "TestTheNextLeaderServesAVoter", "a latecomer has voted", []patch{{
 		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",

@@ -22,10 +22,10 @@ func (s *Simulation) checkStanding(v *Voter, said record.Standing) {
 	const commitment = 32 // begins both a deposit and its stub
 	s.checkSynced(v, said.Stub[:commitment])
 	e := entitlement{place{v.Office, said.Referendum}, v.Place}
-	first, known := s.promises.standings[e]
-	if s.paper.reinstated[letter{v.Office, v.Place}] && said.Held() {
+	if s.isReinstated(letter{v.Office, v.Place}) && said.Held() {
 		return // it may be one that the cancellation has withdrawn
 	}
+	first, known := s.promises.standings[e]
 	if known && first.Stub != said.Stub {
 		s.violate(ErrTwoTokens, "%+v has two lodgements", e)
 	}

@@ -27,6 +27,7 @@ type hall struct {
 	pulses      time.Duration // if set, the doors are also strained for the first second of each such span
 	dead        bool          // the billboard takes no sheets
 	wide        bool          // the links are not the limit
+	wideFrom    time.Duration // but are until then
 	posts       int
 	owed        time.Time                           // until then some sheet may hold a punctual voter
 	waited      map[*simulation.Voter]time.Duration // when each last awaited her turn
@@ -42,7 +43,7 @@ func (d hallDoor) Strained() bool {
 	return d.Now() < d.strainedFor || d.pulses > 0 && d.Now()%d.pulses < sec
 }
 
-func (d hallDoor) Narrow() bool  { return !d.wide }
+func (d hallDoor) Narrow() bool  { return !d.wide || d.Now() < d.wideFrom }
 func (hallDoor) Expect(_, _ int) {}
 
 func (d hallDoor) Post(sheet []byte, posted func()) {
@@ -266,21 +267,24 @@ func TestTheWordOfOneDoorOpensNoWaitingRoom(t *testing.T) {
 	}
 }
 
-// The simulated office could serve any number.
+// The simulated office could serve any number. It opens no room unless its links were full too, and then goes by that for 10 s more.
 func TestAnOfficeThatWasFullForAMomentSoonServesAllItsVoters(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, time.Minute, 10*time.Minute)
-	h.wide, h.strainedFor = true, 5*sec
-	h.FillPool(leaf, sec, 2*sec)
-	for _, v := range addHonest(h.Simulation, 1900, 4*sec, 14*sec) {
-		v.RoundTrip *= 3
-	}
-	if expectSaved(t, h.Simulation, h.Voters); h.lastWait() == 0 || h.lastWait() > 14*sec+protocol.TurnSpread/2 {
-		t.Errorf("voters waited for their turn until %v", h.lastWait())
+	for wideFrom, limit := range map[time.Duration]time.Duration{0: 0, 5 * sec: 15*sec + protocol.TurnSpread/2} {
+		h := newHall(t, time.Minute, 10*time.Minute)
+		h.wide, h.wideFrom, h.strainedFor = true, wideFrom, 5*sec
+		h.FillPool(leaf, sec, 2*sec)
+		for _, v := range addHonest(h.Simulation, 1900, 4*sec, 14*sec) {
+			v.RoundTrip *= 3
+		}
+		if expectSaved(t, h.Simulation, h.Voters); (h.lastWait() == 0) != (limit == 0) || h.lastWait() > limit {
+			t.Errorf("with links that were full for %v, voters waited for their turn until %v", wideFrom, h.lastWait())
+		}
 	}
 }
 
-// A flood needs no credentials to strain the doors. It may cost a calm office's voters the spread of their turns, but no queue may grow.
+// A flood needs no credentials to strain the doors. If it fills the links too, it may cost
+// a calm office's voters the spread of their turns, but no queue may grow. Otherwise nobody waits.
 func TestAFloodInPulsesKeepsNoWaitingRoomShut(t *testing.T) {
 	t.Parallel()
 	for _, every := range []time.Duration{sec, 3 * sec, 12 * sec, 28 * sec} {
@@ -303,7 +307,7 @@ func TestAFloodInPulsesKeepsNoWaitingRoomShut(t *testing.T) {
 					longest = max(longest, until-first[v])
 				}
 				t.Logf("%d waited, for at most %v", len(h.waited), longest)
-				if len(h.waited) == 0 || longest > 2*protocol.TurnSpread {
+				if (len(h.waited) == 0) != wide || longest > 2*protocol.TurnSpread {
 					t.Errorf("%d voters awaited their turn, for up to %v", len(h.waited), longest)
 				}
 			})

@@ -76,6 +76,22 @@ func TestASlowVoterWhoAsksForTheKeysShowsNoOutage(t *testing.T) {
 	}
 }
 
+// Her way in has taken a little longer than her round trip explains, but by less than one more.
+func TestASlowVoterWhoseWayInVariesHasNoSealMarked(t *testing.T) {
+	t.Parallel()
+	for _, more := range []time.Duration{slowLine * 5 / 4, slowLine * 3 / 2, slowLine * 7 / 4} {
+		s := newTown(t, 1, 200, townCloses)
+		s.FillPool(leaf, 0, sec)
+		s.WrapSession = func(_ *simulation.Voter, session simulation.Session) simulation.Session {
+			return boaster(session, more)
+		}
+		arriving(s, townLastCall-sec, slowLine)
+		if expectSaved(t, s, s.Voters); s.Seal(leaf, 0).IsMarked() {
+			t.Errorf("a way in that took %v longer has had the seal marked", more)
+		}
+	}
+}
+
 // She began before last call, with the frozen manifest. The visit here is what follows once she has learnt a server's new key.
 func TestAnAmendmentCostsNoSlowVoterHerVote(t *testing.T) {
 	t.Parallel()

@@ -3,8 +3,10 @@ package simulation_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"referendum/internal/lab/simulation"
+	"referendum/voter"
 )
 
 // One honest voter in three checks at once, while the faults go on, and again after the seals.
@@ -31,5 +33,16 @@ func TestNoStormGivesASecondDeviceAFalseAlarm(t *testing.T) {
 				t.Fatalf("%d checks have ended: %v", ended, err)
 			}
 		})
+	}
+}
+
+// Her first answer is that the ballot is not saved. The office still shows it, so the check code of any other visit would raise an alarm.
+func TestAVoterWhoStaysUntilHerBallotIsDroppedGetsItsCheckCode(t *testing.T) {
+	t.Parallel()
+	s := newTown(t, 1, 200, time.Minute)
+	v := addHonest(s, 1, sec, sec)[0]
+	finishVote(t, s)
+	if r := v.Results[0]; r.State != voter.NotSaved || len(voter.CheckCodes(s.Manifest, v.Results)) != 1 {
+		t.Errorf("her ballot is %v (%v), and she has no check code", r.State, r.Err)
 	}
 }

@@ -29,6 +29,7 @@ type deskMixture struct{ cards, lateCards, votedOnline, reinstated, movedIn atom
 
 // insist sends an order to every replica until a majority have answered, and then calls done if it is carried out.
 func (c clerks) insist(order *record.Order, done func(simulation.Node)) {
+	c.Sent(order)
 	var confirming []simulation.Node
 	refusing, majority := 0, c.Manifest.Offices[order.Office].Majority()
 	for _, m := range c.Offices[order.Office] {

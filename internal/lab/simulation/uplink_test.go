@@ -12,6 +12,7 @@ import (
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -165,5 +166,71 @@ func TestNoQuestionAddsTheKeySetToTheLogAgain(t *testing.T) {
 	keySets := questions * len(recordtest.KeySet(s.Federation, leaf).Body())
 	if sizes := slices.Collect(maps.Values(copied)); slices.Max(sizes) > 2*keySets {
 		t.Errorf("by the last seal, the keeper offices were sent %v bytes", sizes)
+	}
+}
+
+// A busy machine stalls like that. The town has no fault, and the stall alone should cost it 2 s.
+func TestKeepersThatStallOnceCostAThinLineNoFurtherCopies(t *testing.T) {
+	known.Bug(t, "stalled-keepers-fill-a-thin-line", `was sent \d+ kB, where one copy has`)
+	const questions, stall, megabit = 12, 2 * time.Second, 125_000
+	spec := federationtest.Spec{
+		Seed: 1, Replicas: 3,
+		Offices: []federationtest.Office{{ID: "M", Parent: "P", Voters: 200}, {ID: "N1", Parent: "P"}, {ID: "N2", Parent: "P"}, {ID: "N3", Parent: "P"}, {ID: "P"}},
+		Mixing:  federation.Mixing{Batch: 100, Floor: 30, Patience: 2 * time.Second, LastCall: 10 * time.Second, Overtime: 30 * time.Second},
+	}
+	for number := range questions {
+		spec.Referenda = append(spec.Referenda, hours{0, 40 * time.Second}.referendum(number))
+	}
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: federationtest.New(spec)})
+	passUntil(s, 8*time.Second)
+	s.Limit(megabit, func(from, to federation.ReplicaID) bool { return from.Office == leaf && to.Office != leaf })
+	toKeeper, toOffice := map[federation.ReplicaID]int{}, map[int]int{}
+	s.Tap(func(e world.Event) {
+		if e.Kind != world.Sent || e.Message != host.KindCopy || e.Machine.Office != leaf || e.Peer.Office == leaf {
+			return
+		}
+		if len(toKeeper) == 0 {
+			s.After(0, func() {
+				for _, m := range slices.Concat(s.Offices[leaf+1:]...) {
+					s.After(stall, m.Pause())
+				}
+			})
+		}
+		toKeeper[e.Peer] += len(e.Body)
+		toOffice[e.Peer.Office] += len(e.Body)
+	})
+	for _, v := range slices.Concat(addHonest(s, 1, sec, sec), addHonest(s, 63, 1900*time.Millisecond, 2*sec)) {
+		v.Lodge = true
+	}
+	addHonest(s, 36, 3*sec, 4*sec)
+	if err := s.Await("the receipts", time.Minute, func() bool { return saved(s) == questions*len(s.Voters) }); err != nil {
+		t.Fatal(err)
+	}
+	oneCopy := slices.Max(slices.Collect(maps.Values(toKeeper)))
+	if most := slices.Max(slices.Collect(maps.Values(toOffice))); most > oneCopy*5/4 {
+		t.Errorf("an office was sent %d kB, where one copy has %d kB, and the last voter was saved at %v", most/1000, oneCopy/1000, s.Now())
+	}
+}
+
+// On a full machine some long message is always slow, although the line has room.
+func TestABatchWhoseMixerDiesGoesToAnotherWhileOtherMessagesAreSlow(t *testing.T) {
+	known.Bug(t, "lost-mix-waits-for-a-quiet-line", `the batch was mixed \S+ after its mixer died`)
+	s := newUplinkTown(t, 1, 3, 200, 10*time.Minute)
+	s.Pass(5 * sec)
+	var died time.Duration
+	s.Tap(func(e world.Event) {
+		if died == 0 && e.Kind == world.Sent && e.Message == host.KindToHolder && topicOf(e).Topic == holding.Mix {
+			died = s.Now()
+			s.After(0, s.Offices[e.Peer.Office][e.Peer.Replica].Kill)
+		}
+	})
+	addPoolVoters(s, 100+federation.MinFloor)
+	leader, other := s.Leader(leaf), federation.ReplicaID{Office: len(s.Offices) - 1, Replica: 1}
+	for mixedSoFar(s) == 0 && s.Now() < 2*time.Minute {
+		leader.Turn(func() { simulation.NodeOn(leader).Peer(other, host.KindSlow, nil) })
+		s.Pass(sec / 2)
+	}
+	if took := s.Now() - died; took > 3*sec {
+		t.Errorf("the batch was mixed %v after its mixer died", took)
 	}
 }

@@ -25,7 +25,8 @@ type Certificate struct {
 
 	Word        sig.Signature
 	Incarnation uint64      // of the leader
-	Acks        []SignedAck // each for the head or a later entry of its term, or a waiver; there are none in a strict certificate
+	Acks        []SignedAck // each for the head or a later entry of its term; there are none in a strict certificate
+	Waiver      Waiver      // likewise, if the reports are not weighty
 
 	Reports []KeeperReport // likewise. A light certificate has them too, if [Judge.ChecksKeepers]
 }
@@ -37,7 +38,7 @@ func SignCounted(leader *federation.Signer, head chain.Head) sig.Signature {
 
 // Reach returns how many entries a log needs to check the certificate.
 func (c Certificate) Reach() uint64 {
-	reach := c.Head.Index
+	reach := max(c.Head.Index, c.Waiver.Index)
 	for _, ack := range c.Acks {
 		reach = max(reach, ack.Index)
 	}
@@ -50,6 +51,9 @@ func (c Certificate) Reach() uint64 {
 // Append appends the encoding.
 func (c Certificate) Append(b []byte) []byte {
 	b = wire.AppendU64(append(c.Head.Append(b), c.Word[:]...), c.Incarnation)
+	if c.Waiver.Offices != 0 {
+		c.Acks = append(slices.Clip(c.Acks), c.Waiver.pack())
+	}
 	return appendReports(wire.AppendList(b, c.Acks, appendAck), c.Reports)
 }
 
@@ -58,6 +62,9 @@ func ReadCertificate(in *wire.Reader) Certificate {
 	c := Certificate{Head: chain.ReadHead(in)}
 	in.Fill(c.Word[:])
 	c.Incarnation, c.Acks, c.Reports = in.U64(), wire.ReadList(in, federation.MaxReplicas, readAck), readReports(in)
+	if last := len(c.Acks) - 1; last > 0 && unpackWaiver(c.Acks[last]).Offices != 0 {
+		c.Acks, c.Waiver = c.Acks[:last], unpackWaiver(c.Acks[last])
+	}
 	return c
 }
 
@@ -98,10 +105,15 @@ func (j Judge) checkLight(log Log, c Certificate, agreed smallset.Set) error {
 	if agreed.Len() < j.replicas() {
 		return fmt.Errorf("a certificate lacks a replica: %w", ErrUnproven)
 	}
-	if !j.ChecksKeepers() || slices.ContainsFunc(c.Acks, func(w SignedAck) bool { return j.IsWaiver(w, c.Head.Term, leader) }) {
+	if !j.ChecksKeepers() {
 		return nil
 	}
-	return j.checkHolders(log, c, j.Panel.IsWeighty)
+	if at := log.Head(c.Waiver.Index); c.Waiver.Offices != 0 && (!c.isCoveredBy(at) || !j.IsWaiver(c.Waiver, at, leader)) {
+		return fmt.Errorf("the order in a certificate: %w", ErrUnproven)
+	}
+	return j.checkHolders(log, c, func(lists Lists, holders smallset.Set) bool {
+		return j.Panel.Certifies(lists, holders, c.Waiver.Offices)
+	})
 }
 
 // isCoveredBy reports whether a head on the same chain is the certificate's, or a later one of its term.

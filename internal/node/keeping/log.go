@@ -76,12 +76,15 @@ func IsOwnEntry(data []byte) bool { return isList(data) || isMandate(data) }
 type Judge struct {
 	Checker
 	Panel Panel
+
+	judgesEarlierRelease bool // the entry at hand is from before [Judge.FirstTerm]
 }
 
 func (j Judge) replicas() int { return len(j.Manifest.Offices[j.Office].Replicas) }
 
 // CheckEntry returns an error unless an entry of some term may follow a log.
 func (j Judge) CheckEntry(log Log, term uint64, data []byte) error {
+	j.judgesEarlierRelease = term < j.FirstTerm()
 	beginsTerm, hasNoProof := term != log.End.Term, len(data) == 0 || isList(data) && len(data) == listSize
 	switch {
 	case term < log.End.Term:

@@ -10,7 +10,7 @@ import (
 
 var (
 	fourKeepers = federationtest.New(federationtest.Flat(40, 40, 40, 40, 40))
-	judge       = Judge{Checker{Manifest: fourKeepers.Manifest}, Panel{0o7, 0o70, 0o700, 0o7000}}
+	judge       = Judge{Checker: Checker{Manifest: fourKeepers.Manifest}, Panel: Panel{0o7, 0o70, 0o700, 0o7000}}
 
 	// nineEntries is a log of term 2, which replica 0 has led.
 	nineEntries = Log{
@@ -125,6 +125,35 @@ func TestTermsOfALogNeverGoBack(t *testing.T) {
 		}
 		if err := judge.CheckEntry(nineEntries, term, m.Entry()); (err == nil) != want {
 			t.Errorf("a mandate of term %d: %v", term, err)
+		}
+	}
+}
+
+// Releases 0.9.0 and 0.10.0 wrote unanimous mandates and light certificates without reports.
+func TestProofWithoutReportsIsBelievedOnlyInAnEarlierReleasesEntry(t *testing.T) {
+	for version, takesOld := range map[int]bool{5: true, 6: false} {
+		spec := federationtest.Flat(40, 40, 40)
+		spec.Version = version
+		f := federationtest.New(spec)
+		j := Judge{Checker: Checker{Manifest: f.Manifest}, Panel: Panel{0o7, 0o70, 0o700}}
+		for term, want := range map[uint64]bool{3: takesOld, 3 + j.FirstTerm(): false} {
+			var m Mandate
+			for replica := range 3 {
+				m.Votes = append(m.Votes, SignVote(f.Signer(0, replica), term, 0, chain.Head{}, chain.Head{}))
+			}
+			if err := j.CheckEntry(nineEntries, term, m.Entry()); (err == nil) != want {
+				t.Errorf("under manifest %d, a mandate of term %d: %v", version, term, err)
+			}
+		}
+		c := Certificate{Head: headAt(2, 9), Word: SignCounted(f.Signer(0, 0), headAt(2, 9))}
+		for replica := range 3 {
+			c.Acks = append(c.Acks, SignAck(f.Signer(0, replica), c.Head, 0))
+		}
+		if err := j.CheckEntry(nineEntries, 2, nobody.Entry(c)); (err == nil) != takesOld {
+			t.Errorf("under manifest %d, a list: %v", version, err)
+		}
+		if j.CheckCertificate(nineEntries, c, 0) == nil {
+			t.Errorf("under manifest %d, a follower would apply an entry that no keeper has", version)
 		}
 	}
 }

@@ -61,8 +61,8 @@ type Mandate struct {
 	Leader  int
 	Votes   []Vote
 	Reports []KeeperReport
-	// Waiver, unless it is nil, lets the votes of all replicas do without reports.
-	Waiver *SignedAck
+	// Waiver lets the votes of all replicas do without the reports of some keepers.
+	Waiver Waiver
 }
 
 func isMandate(data []byte) bool { return len(data) > 1 && data[0] == mandateMark }
@@ -70,8 +70,8 @@ func isMandate(data []byte) bool { return len(data) > 1 && data[0] == mandateMar
 // Entry returns the data of the entry.
 func (m Mandate) Entry() []byte {
 	b := appendReports(wire.AppendList(wire.AppendU8([]byte{mandateMark}, m.Leader), m.Votes, AppendVote), m.Reports)
-	if m.Waiver != nil {
-		b = appendAck(b, *m.Waiver)
+	if m.Waiver.Offices != 0 {
+		b = m.Waiver.Append(b)
 	}
 	return b
 }
@@ -79,7 +79,7 @@ func (m Mandate) Entry() []byte {
 func readMandate(in *wire.Reader) Mandate {
 	m := Mandate{Leader: in.U8(), Votes: wire.ReadList(in, federation.MaxReplicas, ReadVote), Reports: readReports(in)}
 	if in.Len() > 0 {
-		m.Waiver = new(readAck(in))
+		m.Waiver = ReadWaiver(in)
 	}
 	return m
 }
@@ -103,8 +103,11 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 	rule, majority := j.Panel.RuleFor(log.Lists), majorityOf(j.replicas())
 	isUnanimous := voters.covered.Len() == j.replicas()
 	isDeep := func(list Absence, holders smallset.Set) bool { return j.Panel.isWrittenBy(list, holders, Deep) }
+	isMissed := func(list Absence, holders smallset.Set) bool {
+		return j.Panel.isWeighty(list, holders) && (!isUnanimous || !j.Panel.certifiesBy(list, ^holders, m.Waiver.Offices))
+	}
 	switch {
-	case j.ChecksKeepers() && (m.Waiver == nil || !isUnanimous) && leavesQuorum(m.Reports, log, term, j.Panel.isWeighty):
+	case j.ChecksKeepers() && leavesQuorum(m.Reports, log, term, isMissed):
 		// An entry may have counted that the honest voters have lost with their disks.
 		return false
 	case isUnanimous:
@@ -181,7 +184,7 @@ func (j Judge) checkMandate(log Log, term uint64, m Mandate) error {
 			return err
 		}
 	}
-	if m.Waiver != nil && !j.IsWaiver(*m.Waiver, term, m.Leader) {
+	if m.Waiver.Offices != 0 && !j.IsWaiver(m.Waiver, ClaimOf(term), m.Leader) {
 		return fmt.Errorf("the order of term %d: %w", term, ErrUnproven)
 	}
 	_, err := j.checkReports(m.Reports, func(report Report) bool { return report.Term == term })

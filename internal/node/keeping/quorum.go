@@ -28,6 +28,8 @@ type Rule struct {
 	AfterLoss bool
 	// ChecksKeepers says that followers do: see [Judge.ChecksKeepers].
 	ChecksKeepers bool
+	// Waived holds the offices whose reports they do without: see [Waiver].
+	Waived smallset.Set
 }
 
 // RuleFor returns the rule for a log with the given lists.
@@ -55,7 +57,7 @@ func (r Rule) hasTwoCopies(holders smallset.Set) bool {
 		if Spare(listed) > 0 && listed&r.spared() == 0 && (r.Panel.MajorityOffices(holders)&listed).Len() < copies+Spare(listed) {
 			return false
 		}
-		if r.ChecksKeepers && listed&r.spared() == 0 && !r.Panel.isWeighty(list, holders) {
+		if r.ChecksKeepers && !r.Panel.certifiesBy(list, holders, r.Waived) {
 			return false
 		}
 	}

@@ -3,6 +3,7 @@ package keeping
 import (
 	"referendum/federation"
 	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
 	"referendum/sig"
 	"referendum/wire"
 )
@@ -16,21 +17,64 @@ const purposeWaiver sig.Purpose = "order held"
 
 // ChecksKeepers reports whether every certificate and mandate of an office needs reports.
 //
-// Earlier releases made them without. And an office with two or four keepers goes on with either half of
-// those, so no reports would help it. journal/liar-beside-an-old-disk.md shows why.
+// An office with two or four keepers goes on with either half of those, so no reports would help it.
+// journal/liar-beside-an-old-disk.md shows why. A vote from before there were proofs takes no more voters.
 func (j Judge) ChecksKeepers() bool {
-	return j.Manifest.Version >= federation.LineageVersion && len(j.Panel) != 2 && len(j.Panel) != 4
+	return !j.judgesEarlierRelease && j.Manifest.Version >= provenVersion && len(j.Panel) != 2 && len(j.Panel) != 4
 }
 
-// SignWaiver signs that a replica has the officials' order to do without a keeper. In that term fewer reports will then do.
-func SignWaiver(replica *federation.Signer, term uint64) SignedAck {
-	return SignedAck{Replica: replica.ID().Replica, Signature: replica.Sign(purposeWaiver, wire.AppendU64(nil, term))}
+// FirstTerm returns the lowest term in which a replica may vote or acknowledge an entry.
+//
+// In a vote that an earlier release began, the log has proofs without reports. They are believed only for earlier terms than
+// this, which is beyond any that such a release accepts. So a liar cannot get the signatures for a new proof of that kind.
+func (j Judge) FirstTerm() uint64 {
+	if j.ChecksKeepers() && j.Manifest.Version < federation.LineageVersion {
+		return 1 << 52
+	}
+	return 0
 }
 
-// IsWaiver reports whether a signature is a waiver for a term. The leader's own is none, since the leader may be the liar.
-func (j Judge) IsWaiver(w SignedAck, term uint64, leader int) bool {
-	return w.Index == 0 && w.Replica != leader && j.checkReplica(purposeWaiver, w.Replica, wire.AppendU64(nil, term), w.Signature) == nil
+// A Waiver is the signed word of a replica that has the officials' order. It names the keeper offices that the order gives up,
+// and lets a proof do without their reports. It holds for the entries up to one head, or with the index 0 for a term's mandate.
+// The zero waiver gives up nobody.
+type Waiver struct {
+	SignedAck
+	Offices smallset.Set
 }
+
+func (w Waiver) body(at chain.Head) []byte { return wire.AppendU8(at.Append(nil), int(w.Offices)) }
+
+// SignWaiver signs a waiver for a head, or for what [ClaimOf] returns.
+func SignWaiver(replica *federation.Signer, at chain.Head, offices smallset.Set) Waiver {
+	w := Waiver{SignedAck{Replica: replica.ID().Replica, Index: at.Index}, offices}
+	w.Signature = replica.Sign(purposeWaiver, w.body(at))
+	return w
+}
+
+// IsWaiver reports whether a waiver was signed for a head. The leader's own is none, since the leader may be the liar.
+func (j Judge) IsWaiver(w Waiver, at chain.Head, leader int) bool {
+	return w.Replica != leader && j.checkReplica(purposeWaiver, w.Replica, w.body(at), w.Signature) == nil
+}
+
+// officesShift puts a waiver's offices into the first byte of its index, which is zero in any acknowledgement.
+const officesShift = 56
+
+func (w Waiver) pack() SignedAck {
+	w.Index |= uint64(w.Offices) << officesShift
+	return w.SignedAck
+}
+
+func unpackWaiver(ack SignedAck) Waiver {
+	w := Waiver{ack, smallset.Set(ack.Index >> officesShift)}
+	w.Index &= 1<<officesShift - 1
+	return w
+}
+
+// Append appends the encoding.
+func (w Waiver) Append(b []byte) []byte { return appendAck(b, w.pack()) }
+
+// ReadWaiver is the inverse of [Waiver.Append].
+func ReadWaiver(in *wire.Reader) Waiver { return unpackWaiver(readAck(in)) }
 
 // isWeighty reports whether some keepers have majorities of most listed offices, and of two if two are listed.
 // Any two such sets share a keeper, and every deep quorum is one.
@@ -40,8 +84,15 @@ func (p Panel) isWeighty(list Absence, holders smallset.Set) bool {
 	return outweighs(majorities, listed) && majorities.Len() >= min(copies, listed.Len())
 }
 
-// IsWeighty reports whether the reports of some keepers are enough for a light certificate, by the last two of some lists.
-func (p Panel) IsWeighty(lists Lists, holders smallset.Set) bool {
+// certifiesBy reports whether the reports of some keepers are enough for a light certificate, by one list.
+// If they are not weighty, they must hold a note, and share a keeper with any other proof that has an office which is not waived.
+func (p Panel) certifiesBy(list Absence, holders, waived smallset.Set) bool {
+	lacking := p.Offices() &^ list.Offices &^ p.MajorityOffices(holders)
+	return p.isWeighty(list, holders) || lacking&^waived == 0 && p.isWrittenBy(list, holders, Shallow)
+}
+
+// Certifies reports whether the reports of some keepers are enough for a light certificate, by the last two of some lists.
+func (p Panel) Certifies(lists Lists, holders, waived smallset.Set) bool {
 	out := lists.LeftOut()
-	return p.isWeighty(out.Last, holders) && p.isWeighty(out.Before, holders)
+	return p.certifiesBy(out.Last, holders, waived) && p.certifiesBy(out.Before, holders, waived)
 }

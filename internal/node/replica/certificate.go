@@ -42,6 +42,9 @@ func (r *Replica) lightCertificate() (c keeping.Certificate, ok bool) {
 		held = r.reported
 	}
 	index := min(r.signedByAll(), r.lastWritten(keeping.Shallow, held))
+	if r.waived() != 0 && !r.panel.members.Certifies(r.log.lists, r.reporters(r.log.head(index).Position), 0) {
+		c.Waiver, index = r.waivers.got, min(index, r.waivers.got.Index)
+	}
 	if index <= r.consent.keptIndex {
 		return c, false
 	}
@@ -63,16 +66,19 @@ func (r *Replica) lightCertificate() (c keeping.Certificate, ok bool) {
 	return c, true
 }
 
-// addReports adds the keepers' reports to a light certificate, or else a waiver.
+// addReports adds the keepers' reports to a light certificate.
 func (r *Replica) addReports(c *keeping.Certificate) bool {
-	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
-	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return r.panel.members.IsWeighty(r.log.lists, keepers) })
-	if waiver := r.waiver(); !ok && waiver != nil {
-		c.Acks = append(c.Acks, *waiver)
-		return true
-	}
+	waived := c.Waiver.Offices & r.waived()
+	needed, ok := r.fewestReports(r.reporters(c.Head.Position), func(keepers smallset.Set) bool {
+		return r.panel.members.Certifies(r.log.lists, keepers, waived)
+	})
 	c.Reports = r.reportsOf(needed)
 	return ok
+}
+
+// reporters returns the keepers that hold one of this leader's entries, and have signed for it.
+func (r *Replica) reporters(entry disklog.Position) smallset.Set {
+	return r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(entry) >= 0 })
 }
 
 // strictCertificate is for what only a majority has synced.
@@ -83,8 +89,7 @@ func (r *Replica) strictCertificate() (c keeping.Certificate, ok bool) {
 	}
 	c.Head = r.log.head(index)
 	rule := r.rule()
-	holders := r.panel.those(func(s *panelist) bool { return r.reported(s).Compare(c.Head.Position) >= 0 })
-	needed, ok := r.fewestReports(holders, func(keepers smallset.Set) bool { return rule.IsWritten(keepers, keeping.Deep) })
+	needed, ok := r.fewestReports(r.reporters(c.Head.Position), func(keepers smallset.Set) bool { return rule.IsWritten(keepers, keeping.Deep) })
 	c.Reports = r.reportsOf(needed)
 	return c, ok
 }

@@ -32,13 +32,15 @@ type forger struct {
 	keys    chain.Keys
 	headers map[int][]byte // the last that the real process has sent each peer
 	term    uint64         // the highest that it has heard of
+	// writesNoList keeps lists out of its random lies.
+	writesNoList bool
 
 	heads   []chain.Head // of all entries that it knows, in the order in which it got them
 	links   map[chain.Head]link
 	acks    map[chain.Head]map[int]keeping.SignedAck
 	votes   map[uint64][]keeping.Vote
 	reports []keeping.KeeperReport
-	waivers []keeping.SignedAck
+	waivers map[uint64][]keeping.Waiver // by term
 }
 
 type link struct {
@@ -51,6 +53,7 @@ func newForger(t testing.TB, seed uint64, f *federationtest.Federation) *forger 
 	l := &forger{
 		group: newGroupIn(t, seed, f), signer: f.Signer(0, 0), keys: chain.NewKeys(f.Manifest, 0, f.Secrets[0][0]),
 		headers: map[int][]byte{}, links: map[chain.Head]link{}, acks: map[chain.Head]map[int]keeping.SignedAck{}, votes: map[uint64][]keeping.Vote{},
+		waivers: map[uint64][]keeping.Waiver{},
 	}
 	l.Tap(l.overhear)
 	l.commit("a")
@@ -107,7 +110,10 @@ func (l *forger) hear(e world.Event) {
 		return
 	}
 	if isWaiver(e) {
-		l.waivers = []keeping.SignedAck{{Replica: e.Machine.Replica, Signature: sig.Signature(e.Body[len(e.Body)-len(sig.Signature{}):])}}
+		in := wire.NewReader(e.Body[headerSize(e.Body):])
+		if term, w := in.U64(), keeping.ReadWaiver(in); !slices.Contains(l.waivers[term], w) {
+			l.waivers[term] = append(l.waivers[term], w)
+		}
 	}
 	m := raftMessage(e)
 	if len(m.GetContext()) == 0 || m.GetType() != pb.MsgVoteResp && m.GetType() != pb.MsgAppResp {
@@ -235,11 +241,25 @@ func (l *forger) certificates(head chain.Head) []keeping.Certificate {
 	}
 	strict := keeping.Certificate{Head: head, Reports: l.reportsThat(func(r keeping.Report) bool { return r.Head == head })}
 	if light.Acks, light.Reports = l.sortedAcksOf(head), strict.Reports; len(light.Acks) == len(l.machines) {
-		waived := light // by a peer if it has a waiver, and by itself
-		waived.Acks = slices.Concat(light.Acks[1:], l.waivers, []keeping.SignedAck{keeping.SignWaiver(l.signer, head.Term)})
-		return []keeping.Certificate{light, strict, waived, forgedLight, forgedStrict}
+		all, waived := []keeping.Certificate{light, strict}, light
+		waived.Acks = light.Acks[1:]
+		for _, waived.Waiver = range l.waiversFor(head) {
+			all = append(all, waived)
+		}
+		return append(all, forgedLight, forgedStrict)
 	}
 	return []keeping.Certificate{strict, light, forgedLight, forgedStrict}
+}
+
+const everyOffice = 1<<federation.MaxKeepers - 1
+
+// waiversFor returns its own waiver for a head, and its peers' of that term. Each of those also comes with more offices than were signed.
+func (l *forger) waiversFor(head chain.Head) []keeping.Waiver {
+	all := []keeping.Waiver{keeping.SignWaiver(l.signer, head, everyOffice)}
+	for _, w := range l.waivers[head.Term] {
+		all = append(all, w, keeping.Waiver{SignedAck: w.SignedAck, Offices: everyOffice})
+	}
+	return all
 }
 
 // press shows a log to a follower, deposits it, and tells that follower in every way that it counts.
@@ -268,7 +288,14 @@ func (l *forger) usurp(prev chain.Head, keepers []*world.Machine, voters ...int)
 		l.send(to, &pb.Message{Type: pb.MsgVote.Enum(), Term: &term, LogTerm: &term})
 	}
 	l.deposit(keeping.ClaimOf(term), keepers)
+	var waiver keeping.Waiver
+	for _, w := range l.waivers[term] {
+		if w.Index == 0 && w.Offices.Len() > waiver.Offices.Len() {
+			waiver = w
+		}
+	}
 	return l.add(prev, term, keeping.Mandate{
+		Waiver:  waiver,
 		Votes:   append(slices.Clone(l.votes[term]), keeping.SignVote(l.signer, term, 0, prev, chain.Head{})),
 		Reports: l.reportsThat(func(r keeping.Report) bool { return r.Term == term }),
 	}.Entry())

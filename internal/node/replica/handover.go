@@ -49,6 +49,7 @@ type handover struct {
 	queue       time.Duration // on its machine's link
 	queuedSince time.Duration // when that became long
 	staysUntil  time.Duration // it was handed the lead, so a queue may be of the lead's own making
+	isCutOff    bool          // it has lacked its keepers, and not reached them since. Its room is then of no use to a leader
 }
 
 // LineIsBusy says that a long message to or from another office is slowly getting through.
@@ -80,6 +81,7 @@ func (r *Replica) lacksRoom() bool {
 func (r *Replica) considerHandover() bool {
 	h, now, d := &r.handover, r.host.Now(), r.depthNow()
 	short := !r.written(r.answersWithin(timing.KeeperSilence), d)
+	h.isCutOff = short
 	h.lacks = smallset.Set(0).With(needKeepers, short).With(needDepth, short && d == keeping.Deep).
 		With(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
@@ -154,7 +156,7 @@ func (r *Replica) receiveHandover(from int, in *wire.Reader) error {
 // tryFor finds out whether this replica reaches what a peer lacks.
 func (r *Replica) tryFor(lacks smallset.Set) {
 	h, now := &r.handover, r.host.Now()
-	if lacks == 0 || r.node == nil || now-h.triedAt < timing.Heartbeat/2 {
+	if lacks.With(needRoom, lacks.Has(needRoom) && h.isCutOff && h.queue == 0) == 0 || r.node == nil || now-h.triedAt < timing.Heartbeat/2 {
 		return
 	}
 	if now-h.triedAt >= timing.LeaderSilence { // a keeper that has not been called since an earlier outage has not been silent all along
@@ -166,6 +168,7 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.KeeperSilence }
 	h.reaches = smallset.Set(0).With(needKeepers, r.written(heard, keeping.Shallow)).With(needDepth, r.written(heard, keeping.Deep)).
 		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
+	h.isCutOff = h.isCutOff && !h.reaches.Has(needKeepers)
 	for _, s := range r.panel.panelists {
 		r.ask(s)
 	}
@@ -174,10 +177,10 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 // needs returns what this replica lacks and what it reaches, for a message's header.
 func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.election.role.state == raft.StateLeader || r.election.role.state == raft.StateCandidate {
-		lacks = r.handover.lacks
+		lacks = r.handover.lacks.With(needRoom, r.handover.queue >= timing.LongQueue)
 	}
 	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
 		reaches = r.handover.reaches
 	}
-	return lacks, reaches.With(needRoom, r.handover.queue == 0)
+	return lacks, reaches.With(needRoom, r.handover.queue == 0 && !r.handover.isCutOff)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"referendum/federation/federationtest"
 	"referendum/internal/base/smallset"
 	"referendum/internal/lab/known"
@@ -13,6 +15,7 @@ import (
 	"referendum/internal/node/chain"
 	"referendum/internal/node/host"
 	"referendum/internal/node/keeping"
+	"referendum/internal/timing"
 	"referendum/wire"
 )
 
@@ -57,6 +60,20 @@ func TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts(t *testing.T) {
 	g.commit("in its place")
 }
 
+// Four cases of [TestLyingLeaderForksNothing] demand that the first entry counts, although no keeper has it. To replica 2
+// and the keepers, the rest is a restart while a peer is down. So no rule passes this test together with those.
+func TestLiarForksNothingThatNoneOfFourKeepersHas(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"saved\"")
+	l := newForger(t, 1, fourKeeperOffices)
+	rewind, base := backUp(l.machines[2]), l.turn()
+	l.saveLightly(base)
+	l.liarHidesEntries = true
+	l.machines[1].Isolate()
+	rewind()
+	l.Run(2 * time.Second)
+	l.press(l.write(l.usurp(base, l.keepers, 2), "in its place"), 2, l.keepers)
+}
+
 // The liar goes on with the near keepers as if the officials had given up the others.
 func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 	for keepers, near := range map[int]int{3: 1, 6: 2} {
@@ -73,6 +90,35 @@ func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 				l.saveWithAll(end, takers)
 			})
 		}
+	}
+}
+
+// underManifest5 is a federation that release 0.9.0 or 0.10.0 could have frozen.
+func underManifest5(towns int) *federationtest.Federation {
+	spec := federationtest.Flat(slices.Repeat([]int{40}, towns)...)
+	spec.Replicas, spec.Version = 3, 5
+	return federationtest.New(spec)
+}
+
+// The liar makes each kind of proof as those releases did, without the keepers' reports.
+func TestLiarForksNothingInAVoteThatAnEarlierReleaseBegan(t *testing.T) {
+	for _, proof := range []string{"certificate", "mandate", "list"} {
+		t.Run(proof, func(t *testing.T) {
+			l := newForger(t, 1, underManifest5(3))
+			end, takers := l.hideAnEntry(l.keepers[3:]), l.keepers[:3]
+			switch proof {
+			case "mandate":
+				end, takers = l.usurp(end, nil, 1, 2), l.keepers
+				l.sever(l.machines[1:], takers)
+				start(takers[3:]...)
+			case "list":
+				for range 2 {
+					l.show(end, 1, 2)
+					end = l.leaveOut(end, 0b110, end)
+				}
+			}
+			l.saveWithAll(end, takers)
+		})
 	}
 }
 
@@ -96,9 +142,9 @@ func (l *forger) followWithWaivers(d time.Duration) {
 	cutPower(l.machines[0])
 	start(l.machines[0])
 	for range d / answerTime {
-		waiver := keeping.SignWaiver(l.signer, l.term)
+		waiver := keeping.SignWaiver(l.signer, keeping.ClaimOf(l.term), everyOffice)
 		for _, to := range l.machines[1:] {
-			body := slices.Concat(l.headers[to.ID.Replica], wire.AppendU64(nil, l.term), waiver.Signature[:])
+			body := slices.Concat(l.headers[to.ID.Replica], wire.AppendU64(nil, l.term), waiver.Append(nil))
 			body[1] = kindWaiver
 			l.deliver(to, host.KindReplica, body)
 		}
@@ -158,7 +204,6 @@ func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) 
 
 // The order gives up a keeper that never had the first entry. The two that do have it are at work, and nobody asks them.
 func TestLiarForksNothingUnderAnOrderForAnotherKeeper(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
 	l := newForger(t, 1, federations[3])
 	cutPower(l.keepers[6:]...)
 	l.sever(l.machines[1:], l.keepers)
@@ -172,6 +217,117 @@ func TestLiarForksNothingUnderAnOrderForAnotherKeeper(t *testing.T) {
 	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion()) })
 	l.Run(answerTime)
 	l.saveWithAll(base, nil)
+}
+
+// orderAtReplica1 gives that follower the order to leave out a machine's office, and time to find out who else is silent.
+func (l *forger) orderAtReplica1(keeper *world.Machine) {
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(keeper.ID.Office, l.node(1).Occasion()) })
+	l.idle(2 * timing.LeaveOutOffice)
+}
+
+// idle keeps the liar in the lead for a while. Its real process would step down.
+func (l *forger) idle(d time.Duration) {
+	defer l.machines[0].Pause()()
+	for end := l.Now() + d; l.Now() < end; l.Run(answerTime) {
+		l.send(1, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(l.term)})
+		l.send(2, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(l.term)})
+	}
+}
+
+// The order gives up one of the two keepers that have the first entry. The other answers the follower who has the order.
+func TestLiarForksNothingThatAKeeperInReachHas(t *testing.T) {
+	for _, isElected := range []bool{false, true} {
+		t.Run(fmt.Sprint("in a new term: ", isElected), func(t *testing.T) {
+			l := newForger(t, 1, federations[3])
+			l.sever(l.machines[2:], l.keepers)
+			end, takers := l.hideAnEntry(l.keepers[3:]), l.keepers[:3]
+			start(l.keepers[3:6]...)
+			if l.orderAtReplica1(l.keepers[6]); isElected {
+				end, takers = l.usurp(end, takers, 1, 2), l.keepers
+			}
+			l.saveWithAll(end, takers)
+		})
+	}
+}
+
+// Two keepers are away, and an order names one. The liar leaves out neither, and goes on in the same term when they are back.
+func TestWaiverLapsesOnceItsKeepersAreBack(t *testing.T) {
+	l := newForger(t, 1, federations[3])
+	l.sever(l.machines[2:], l.keepers)
+	cutPower(l.keepers[3:]...)
+	l.turn()
+	l.orderAtReplica1(l.keepers[6])
+	start(l.keepers[3:]...)
+	l.idle(2 * timing.Heartbeat)
+	l.saveWithAll(l.hideAnEntry(l.keepers[3:]), l.keepers[:3])
+}
+
+// An entry counts by order at the last keeper. The two that were given up come back, and the restored follower knows of no order.
+func TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"by order\"")
+	l := newForger(t, 1, federations[3])
+	l.liarHidesEntries = true
+	cutPower(l.keepers[3:]...)
+	rewind, base := backUp(l.machines[2]), l.turn()
+	l.orderAtReplica1(l.keepers[6])
+	saved := l.write(base, "by order")
+	l.show(saved, 2)
+	rewind()
+	l.Run(200 * time.Millisecond)
+	l.press(saved, 1, l.keepers[:3])
+	start(l.keepers[3:]...)
+	l.Run(answerTime)
+	l.press(l.write(base, "in its place"), 2, l.keepers[3:])
+}
+
+// The order names one of the two keepers that have the first entry. The other runs, and has only just lost its link to that follower.
+func TestLiarForksNothingThatABrieflySilentKeeperHas(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
+	l := newForger(t, 1, federations[3])
+	l.sever(l.machines[2:], l.keepers)
+	end := l.hideAnEntry(l.keepers[3:])
+	start(l.keepers[3:6]...)
+	l.sever(l.machines[1:2], l.keepers[3:6])
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion()) })
+	l.idle(timing.PeerDoubt + timing.Heartbeat)
+	l.saveWithAll(end, l.keepers[:3])
+}
+
+// Two majorities of the only keeper office share one replica. That is restored, and signs a report before it has heard its peers.
+func TestLiarForksNothingBesideAKeeperOnAnOldDisk(t *testing.T) {
+	known.Bug(t, "liar-beside-an-old-disk", "which was \"saved\"")
+	l := newForger(t, 1, newFederation(1, 3))
+	rewind, base := backUp(l.keepers[1]), l.turn()
+	l.press(l.write(base, "saved"), 1, l.keepers[:2])
+	rewind()
+	l.Run(200 * time.Millisecond)
+	l.press(l.write(base, "other"), 2, l.keepers[1:])
+}
+
+// Every replica has voted for the liar, and only the first keeper backs it. Nobody has an order.
+func TestLiarCannotWaiveReportsInItsOwnMandate(t *testing.T) {
+	for signer := range 2 {
+		t.Run(fmt.Sprint("in the name of replica ", signer), func(t *testing.T) {
+			l := newForger(t, 1, federations[3])
+			end := l.hideAnEntry(l.keepers[3:])
+			first := l.usurp(end, l.keepers[:3], 1, 2)
+			waiver := keeping.SignWaiver(l.signer, keeping.ClaimOf(first.Term), everyOffice)
+			waiver.Replica = signer
+			l.sever(l.machines[1:], l.keepers)
+			start(l.keepers[3:]...)
+			l.saveWithAll(l.add(end, first.Term, waiver.Append(slices.Clone(l.links[first].data))), l.keepers)
+		})
+	}
+}
+
+// As in [TestLiarCannotGiveAnHonestLeaderAnOrder], but one keeper lacks the entry, and so backs the longer chain.
+func TestLiarCannotGiveAnHonestLeaderAnOrderForSomeKeepers(t *testing.T) {
+	l := newForger(t, 1, federations[3])
+	mend := l.sever(l.machines[1:], l.keepers)
+	l.show(l.write(l.hideAnEntry(l.keepers[3:]), "in its place", "more"), 1, 2)
+	mend()
+	start(l.keepers[3:]...)
+	l.followWithWaivers(15 * time.Second)
 }
 
 // The liar leaves replica 1 and the first keeper with one entry, and replica 2 and the second keeper with another. It then fails, and
@@ -192,9 +348,16 @@ func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) {
 
 // TestStormWithALiarBesideOldDisks puts either follower back at any time. The group checks that no two replicas apply different entries.
 func TestStormWithALiarBesideOldDisks(t *testing.T) {
-	federations := []*federationtest.Federation{newFederation(1, 3), federations[3], sixKeepers}
-	seeds.Each(t, func(t *testing.T, seed uint64) {
-		l := newForger(t, seed, federations[seed%3])
+	seeds.Each(t, lieBesideOldDisks(newFederation(1, 3), federations[3], sixKeepers))
+}
+
+func TestStormWithALiarBesideOldDisksUnderManifest5(t *testing.T) {
+	shareOfSeeds(3).Each(t, lieBesideOldDisks(underManifest5(1), underManifest5(3)))
+}
+
+func lieBesideOldDisks(federations ...*federationtest.Federation) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
+		l := newForger(t, seed, federations[seed%uint64(len(federations))])
 		l.liarHidesEntries = true
 		l.turn()
 		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
@@ -204,6 +367,28 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 			restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]
 			rewind := backUp(l.machines[restored])
 			peers := [][]int{{restored}, {3 - restored, restored}, {restored, 3 - restored}}
+			l.lieBehind(end, fmt.Sprint("entry ", n), world.Pick(l.World, peers))
+			rewind()
+			l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
+			l.lieBehind(end, fmt.Sprint("other ", n), world.Pick(l.World, peers))
+		}
+	}
+}
+
+// TestStormWithALiarUnderAnOrder has replica 1 hold an order for one keeper, which may be at work all the same. The liar writes no list, since
+// a list could leave so few keepers that the named one makes a proof by itself.
+func TestStormWithALiarUnderAnOrder(t *testing.T) {
+	federations := []*federationtest.Federation{federations[3], sixKeepers}
+	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
+		l := newForger(t, seed, federations[seed%2])
+		l.liarHidesEntries, l.writesNoList = true, true
+		l.turn()
+		l.sever(l.machines[2:], l.keepers)
+		named := world.Pick(l.World, l.keepers)
+		for n := range 3 {
+			end, rewind := l.heads[slices.IndexFunc(l.heads, l.isLastCounted)], backUp(l.machines[2])
+			peers := [][]int{{2}, {1, 2}, {2, 1}}
+			l.orderAtReplica1(named)
 			l.lieBehind(end, fmt.Sprint("entry ", n), world.Pick(l.World, peers))
 			rewind()
 			l.Run(l.Between(50*time.Millisecond, 300*time.Millisecond))
@@ -262,7 +447,7 @@ func (l *forger) lieBehind(end chain.Head, data string, peers []int) {
 	if end.Term < l.term || l.Chance(0.2) {
 		end = l.usurp(end, keepers, peers...)
 	}
-	if l.Chance(0.2) {
+	if !l.writesNoList && l.Chance(0.2) {
 		out := smallset.Set(l.Rand.IntN(1<<(len(l.keepers)/3) - 1))
 		end = l.leaveOut(end, out, end)
 		l.show(end, peers...)

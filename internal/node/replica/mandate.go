@@ -33,14 +33,18 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
 	reporters := r.panel.those(func(s *panelist) bool { return s.report.Term == t.term })
-	mandateOf := func(keepers smallset.Set) keeping.Mandate {
-		return keeping.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Reports: r.reportsOf(keepers), Waiver: r.waiver()}
-	}
-	needed, ok := r.fewestReports(reporters, func(keepers smallset.Set) bool { return r.judge().Suffices(mandateOf(keepers), log, t.term) })
+	m := keeping.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Waiver: keeping.Waiver{Offices: r.waived()}}
+	needed, ok := r.fewestReports(reporters, func(keepers smallset.Set) bool {
+		m.Reports = r.reportsOf(keepers)
+		return r.judge().Suffices(m, log, t.term)
+	})
 	if !ok {
 		return nil
 	}
-	return mandateOf(needed).Entry()
+	if m.Reports = r.reportsOf(needed); m.Waiver.Offices != 0 {
+		m.Waiver = r.waivers.got // it may waive more, which this candidate has not relied on
+	}
+	return m.Entry()
 }
 
 // fillInMandate puts the mandate into the empty entry with which Raft begins a term, before that is stored or sent.

@@ -220,7 +220,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 		r.receiveBeat(from)
 		return in.Done()
 	case kindWaiver:
-		return r.receiveWaiver(from, in)
+		return r.receiveWaiver(in)
 	case kindHandover:
 		return r.receiveHandover(from, in)
 	case kindPoll, kindPolled:

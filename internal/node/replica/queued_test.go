@@ -137,3 +137,37 @@ func TestASuccessorThatHadAQueueBeforeItLedPassesTheLeadOn(t *testing.T) {
 		t.Errorf("the leaders by term were %v", g.leaders)
 	}
 }
+
+// A peer without a queue is no better off if it reaches no other office. It learns that from one attempt to lead.
+func TestLeaderBehindAQueueDoesNotLoseTheOfficeToAPeerThatIsCutOff(t *testing.T) {
+	for seed := range uint64(3) {
+		for _, third := range []string{"is well", "has a queue", "is dead"} {
+			g := newGroup(t, seed, 3)
+			g.commit("a")
+			mend := g.sever(g.machines[1:2], g.keepers)
+			queues := []time.Duration{timing.LongQueue, 0}
+			switch third {
+			case "has a queue":
+				queues = append(queues, timing.LongQueue)
+			case "is dead":
+				g.machines[2].Kill()
+			}
+			g.Run(5 * time.Second)
+			g.setQueues(queues...)
+			idle := 0
+			for range 60 {
+				before := len(g.committed)
+				if g.keepBusy(time.Second); len(g.committed) == before {
+					idle++
+				}
+			}
+			if idle > 5 || third == "is well" && g.leader() != 2 {
+				t.Errorf("seed %d, and the third %s: nothing counted in %d of 60 s, and the leaders by term were %v", seed, third, idle, g.leaders)
+			}
+			mend()
+			if g.keepBusy(timing.LeastLead); third != "is well" && g.leader() != 1 {
+				t.Errorf("seed %d, and the third %s: once the peer was in reach again, the leaders by term were %v", seed, third, g.leaders)
+			}
+		}
+	}
+}

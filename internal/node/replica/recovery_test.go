@@ -15,6 +15,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 // Replicas 0 and 2 commit an entry that 1 lacks, and then 2 loses it. Were 2 to
@@ -280,6 +281,25 @@ func TestAReplicaWhoseLinkIsSlowToComeUpDeposesNoLeader(t *testing.T) {
 		g.settle()
 		if now := g.node(g.leader()).Status().Term; now != term {
 			t.Errorf("a slow link to replica %d takes the office from term %d to %d", slow, term, now)
+		}
+	}
+}
+
+// After a loss of power, a server may be up long before its network is.
+func TestAReplicaThatStartsBeforeItsNetworkDeposesNoLeader(t *testing.T) {
+	t.Parallel()
+	for slow := range 2 {
+		g := newGroup(t, 1, 3)
+		g.settle()
+		g.machines[2].Kill()
+		g.commit("without it")
+		term := g.node(g.leader()).Status().Term
+		g.After(2*timing.LinkDialLimit, g.cutOff(2, 1-slow))
+		g.After(2*timing.LinkDialLimit+3*time.Second, g.cutOff(2, slow))
+		g.machines[2].Start()
+		g.settle()
+		if now := g.node(g.leader()).Status().Term; now != term {
+			t.Errorf("a late link to replica %d takes the office from term %d to %d", slow, term, now)
 		}
 	}
 }

@@ -63,6 +63,7 @@ func (r *Replica) wouldGoOnAfterOrders() bool {
 		rule.LeftOut = r.recovery.answers[r.best()].leftOut
 	}
 	rule.Silent, rule.Skipped, rule.Blank = r.panel.all()&^running, r.darkOffices(), 0
+	rule.Waived = rule.Skipped
 	mustRead := r.recovery != nil || r.role().leader == NoLeader && r.needsReading()
 	return rule.IsWritten(running, keeping.Shallow) && (!mustRead || rule.IsReadAtStart(running, true))
 }

@@ -3,57 +3,86 @@ package replica
 import (
 	"time"
 
+	"referendum/internal/base/smallset"
+	"referendum/internal/node/chain"
 	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
 
-// A follower cannot see that a keeper is silent. So a leader that goes on with too few of them by
-// order must show that the order exists, with the waiver of a peer that has it too.
+// A leader that goes on with too few keepers by order could be lying. So it must
+// show the waiver of a peer that has the order too, and that gives up the same keepers.
 
-// waivers are the last that this replica has given and got.
+// waivers are the last that this replica has given, and the best that it has got.
 type waivers struct {
-	givenFor uint64 // a term
+	givenFor chain.Head
+	givenUp  smallset.Set
 	givenAt  time.Duration
-	gotFor   uint64
-	got      keeping.SignedAck
+	gotFor   uint64 // a term
+	got      keeping.Waiver
 }
 
-// giveWaiver ends each turn. A replica that has an order gives one for each term.
-// It repeats that at each heartbeat, since a waiver may be lost, or come before its term.
+// givenUp returns the keeper offices that the orders give up, until the log leaves out those that they name.
+// Beside the named ones those are the silent ones, which a leader leaves out in the same list. A follower calls
+// them only once it has the order, when its leader has long been waiting. So it does not wait as long again.
+func (r *Replica) givenUp() smallset.Set {
+	if r.orders.offices&^r.log.lists.LeftOut().InBoth.Offices == 0 {
+		return 0
+	}
+	answering := r.panel.those(r.answersWithin(r.patience(timing.PeerDoubt)))
+	return r.orders.offices | r.panel.members.Offices()&^r.panel.members.MajorityOffices(answering)
+}
+
+// giveWaiver ends each turn. A replica that has an order gives one for the end of its log, or for a term that has no entry yet.
+// It repeats that at each heartbeat, since a waiver may be lost, or come before its term. It then also calls the
+// silent keepers, so that it waives no further entry for one that is back.
 func (r *Replica) giveWaiver() {
-	if r.orders.offices == 0 || !r.judge().ChecksKeepers() {
+	w, offices := &r.waivers, r.givenUp()
+	if offices == 0 || !r.judge().ChecksKeepers() {
 		return
 	}
-	if r.waivers.givenFor == r.role().term && r.host.Now()-r.waivers.givenAt < timing.Heartbeat {
+	at := r.log.end()
+	if term := r.role().term; at.Term != term {
+		at = keeping.ClaimOf(term)
+	}
+	if r.host.Now()-w.givenAt >= timing.Heartbeat {
+		w.givenAt = r.host.Now()
+		r.askKeepers()
+	} else if at == w.givenFor && offices == w.givenUp {
 		return
 	}
-	r.waivers.givenFor, r.waivers.givenAt = r.role().term, r.host.Now()
-	waiver := keeping.SignWaiver(r.signer, r.waivers.givenFor)
+	w.givenFor, w.givenUp = at, offices
+	waiver := keeping.SignWaiver(r.signer, at, offices)
 	for to := range r.peers {
 		if r.isPeer(to) {
-			r.send(to, append(wire.AppendU64(r.header(to, kindWaiver), r.waivers.givenFor), waiver.Signature[:]...))
+			r.send(to, waiver.Append(wire.AppendU64(r.header(to, kindWaiver), at.Term)))
 		}
 	}
 }
 
-func (r *Replica) receiveWaiver(from int, in *wire.Reader) error {
-	term, waiver := in.U64(), keeping.SignedAck{Replica: from}
-	in.Fill(waiver.Signature[:])
-	if err := in.Done(); err != nil || r.node == nil {
+func (r *Replica) receiveWaiver(in *wire.Reader) error {
+	term, waiver := in.U64(), keeping.ReadWaiver(in)
+	if err := in.Done(); err != nil || r.node == nil || term != r.role().term {
 		return err
 	}
-	if term == r.role().term && r.judge().IsWaiver(waiver, term, r.id.Replica) {
-		r.waivers.gotFor, r.waivers.got = term, waiver
+	at := keeping.ClaimOf(term)
+	if waiver.Index > 0 {
+		at = r.log.head(waiver.Index)
+	}
+	// One that waives less replaces the last only once that has nothing more to certify.
+	w := &r.waivers
+	isSpent := w.gotFor != term || r.role().leader == r.id.Replica && w.got.Index <= r.consent.keptIndex
+	if (isSpent || w.got.Offices&r.givenUp()&^waiver.Offices == 0) && at.Term == term && r.judge().IsWaiver(waiver, at, r.id.Replica) {
+		w.gotFor, w.got = term, waiver
 	}
 	return nil
 }
 
-// waiver returns a peer's for the term in which this replica stands or leads, or nil.
-// That peer may be the liar, so its word counts only if this replica has an order too.
-func (r *Replica) waiver() *keeping.SignedAck {
-	if r.orders.offices == 0 || r.waivers.gotFor != r.consent.term {
-		return nil
+// waived returns the keeper offices that the peer's waiver lets this replica do without, in the term in which it stands or leads.
+// That peer may be the liar, so its word counts only for those that this replica gives up too.
+func (r *Replica) waived() smallset.Set {
+	if r.waivers.gotFor != r.consent.term {
+		return 0
 	}
-	return new(r.waivers.got)
+	return r.waivers.got.Offices & r.givenUp()
 }

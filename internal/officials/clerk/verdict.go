@@ -35,6 +35,7 @@ const (
 	unreadable     Fact = "unreadable"
 	noSuchCard     Fact = "noSuchCard"
 	keyRefused     Fact = "keyRefused"
+	voteWithdrawn  Fact = "voteWithdrawn"
 	noAnswer       Fact = "noAnswer"
 	otherQuestions Fact = "otherQuestions"
 	registered     Fact = "registered"
@@ -55,6 +56,7 @@ var Facts = map[Fact]string{
 	unreadable:     "this is unreadable: scan the card again, or type the number below its barcode",
 	noSuchCard:     "the poll book has no such card",
 	keyRefused:     "set it aside, and tell the officials: this desk's key is not good, or the polls are closing and it can be read once they have closed",
+	voteWithdrawn:  "set it aside: officials have withdrawn the vote",
 	noAnswer:       "set it aside, and read it again at this desk",
 	otherQuestions: "the letter is for other questions",
 	registered:     "votes on paper in ",
@@ -116,6 +118,8 @@ func (s *Scan) Findings() (Verdict, []Finding) {
 		return Unknown, []Finding{{Fact: unreadable}}
 	case s.Row.ID == "" && s.Err == nil:
 		return Refuse, []Finding{{Fact: noSuchCard}}
+	case errors.Is(s.Err, api.ErrRefused) && strings.Contains(s.Err.Error(), record.WithdrawnWords):
+		return Unknown, []Finding{{Fact: voteWithdrawn}}
 	case errors.Is(s.Err, api.ErrRefused):
 		return Unknown, []Finding{{Fact: keyRefused}}
 	case s.Err != nil:

@@ -23,10 +23,10 @@ const (
 	awaitAnswer  = "A busy replica may still be serving voters. If it stays too busy to answer, look at its load and at any proxy before it."
 	reachHolders = "Nobody can vote there until two of the offices that hold its keys have answered. “referendum check” names them."
 	fillPool     = "Held ballots count only once there are a floor of them. Ask more residents to vote online, or give them longer with “referendum extend”. " +
-		"A voter whose ballot is held can still vote on paper, after “referendum cancel”. " +
-		"If the paper polls close with the online ones, extend them now with “referendum extend --paper”, since nothing reopens once both have closed."
-	callToPaper = "Tell the residents there that their online ballots cannot be counted, and that a paper ballot takes the place of each. " +
-		"If they need longer, run “referendum extend --paper” before the paper polls close. No count is out until then."
+		"A voter whose ballot is held can still vote on paper, after “referendum cancel”."
+	callToPaper = "Tell the residents there that their online ballots cannot be counted, and that a paper ballot takes the place of each."
+	extendPaper = " If they need longer to vote on paper, run “referendum extend --paper” before the paper polls close, since nothing reopens after that. " +
+		"No count is out until then."
 	useManifest  = "Give the monitor the manifest of the vote that is running, or start the replica from this vote's directory."
 	setClock     = "Set the clock of that machine, or of this one, from a time server."
 	openToRelays = "See that the office can reach its relays, which are replicas of other offices, and that those are running."

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"referendum/api"
+	"referendum/federation"
+	"referendum/federation/federationtest"
 )
 
 // The pool has filled nearly as fast as it had to, so the rate alone gives no warning.
@@ -16,7 +18,36 @@ func TestAnyHeldBallotRaisesTheAlarmWellBeforeTheClose(t *testing.T) {
 		}
 		return true
 	}, 2)
+	r.Manifest().Referenda[0].PaperCloses = r.Manifest().Referenda[0].Closes
 	wantText(t, r.poll(t, nil).View(0), "may miss the floor", "referendum extend --paper", "!Nothing needs to be done")
+}
+
+// An office refuses "extend --paper" in a vote that an earlier release froze, and where the plan has no paper_closes.
+func TestNoExtensionIsAdvisedThatWouldBeRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		version   int
+		left      time.Duration
+		phase     api.Phase
+		paperPoll bool
+		want      string
+	}{
+		"no paper_closes":       {federation.LineageVersion, 5 * time.Minute, api.Open, false, "may miss the floor"},
+		"an old vote":           {federation.LineageVersion - 1, 5 * time.Minute, api.Open, true, "may miss the floor"},
+		"an old vote, on paper": {federation.LineageVersion - 1, -10 * time.Minute, api.Closed, true, "has missed the floor"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := closingIn(c.left, func(replica string, s *api.Status) bool {
+				if s.Referenda[0].Phase = c.phase; strings.HasPrefix(replica, "O-1") {
+					s.Referenda[0].Pool = &api.PoolStatus{Held: 11}
+				}
+				return true
+			}, 2)
+			if federationtest.MakeOlder(r.Manifest(), c.version); c.paperPoll {
+				r.Manifest().Referenda[0].PaperCloses = time.Now().Add(time.Hour)
+			}
+			wantText(t, r.poll(t, nil).View(0), c.want, "!--paper")
+		})
+	}
 }
 
 func TestWhileThePaperPollsAreOpen(t *testing.T) {
@@ -36,6 +67,7 @@ func TestWhileThePaperPollsAreOpen(t *testing.T) {
 				}
 				return true
 			}, 2)
+			r.Manifest().Referenda[0].PaperCloses = time.Now().Add(time.Hour)
 			wantText(t, r.poll(t, nil).View(0), c.want...)
 		})
 	}

@@ -48,16 +48,20 @@ func (o *Office) judgePools(m *federation.Manifest, now time.Time) (problems []s
 		pool.add(o.Says(q.ID))
 		passed := now.Sub(q.Opens).Seconds() / h.Closes.Sub(q.Opens).Seconds()
 		behind := passed >= lastWarning || passed >= firstWarning && float64(pool.Held) < passed*float64(m.Mixing.Floor)
+		longer := ""
+		if m.Version >= federation.LineageVersion && !q.PaperCloses.IsZero() { // or else that order is refused
+			longer = extendPaper
+		}
 		switch {
 		case pool.Held == 0:
 		case !h.Closed && behind:
 			o.Stranded += pool.Held
-			o.advise(fillPool)
+			o.advise(fillPool + longer)
 			problems = append(problems, fmt.Sprintf("its pool for %s may miss the floor: it holds %d of the %d ballots that it needs by %s",
 				q.ID, pool.Held, m.Mixing.Floor, figure.Moment(h.Closes.Local())))
 		case h.Closed && now.Before(h.PaperCloses):
 			o.Stranded += pool.Held
-			o.advise(callToPaper)
+			o.advise(callToPaper + longer)
 			problems = append(problems, fmt.Sprintf("its pool for %s has missed the floor: %s will be dropped unless their voters vote on paper by %s",
 				q.ID, figure.CountOf(pool.Held, "held ballot"), figure.Moment(h.PaperCloses.Local())))
 		}

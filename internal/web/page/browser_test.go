@@ -148,6 +148,7 @@ func TestBrowser(t *testing.T) {
 			shard{"a village's news", village, (*polling).tellNews},
 			shard{"a question that opens later", villageInTwoRounds, (*polling).voteOnSome},
 			shard{"newer events overtake", villageWithAnotherDay, (*polling).overtake},
+			shard{"paper after a missed floor", villageWithPaperPolls, (*polling).missFloorBeforePaperCloses},
 			shard{"a village misses its floor", village, (*polling).missFloor})
 	}
 	for some := range slices.Chunk(sample(mishaps), 7) {
@@ -157,6 +158,9 @@ func TestBrowser(t *testing.T) {
 			}
 			s.closeAndCount(t)
 		}})
+	}
+	if cap(shardsRunning) == 1 { // they would run one after the other, and take most of the ten minutes that the go command allows
+		shards = sample(shards)
 	}
 	runShards(t, shards)
 }

@@ -97,6 +97,8 @@ interface Question {
   held: boolean;
   /** The office says that officials have withdrawn the vote, or have cancelled this code before it voted. */
   barred: "" | "voteWithdrawn" | "cancelled";
+  /** The plan gives it paper polls, which can outlast the online ones. */
+  paper: boolean;
   /** The office says that too few have voted on it so far for a ballot to be saved. */
   belowFloor: boolean;
   /** It has no choice once the wallet has forgotten that. */

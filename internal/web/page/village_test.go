@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"testing"
+	"time"
 
 	"referendum/api/remote"
 	"referendum/federation"
@@ -234,6 +235,21 @@ func (s *polling) missFloor(t *testing.T) {
 		p.click("#check")
 		p.says("Not counted: too few people voted online at Office M0")
 	})
+}
+
+func villageWithPaperPolls(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Federation {
+	referenda[rail].PaperCloses = time.Now().Add(72 * time.Hour).Truncate(time.Second)
+	return village(t, referenda...)
+}
+
+func (s *polling) missFloorBeforePaperCloses(t *testing.T) {
+	p, code := s.open(t, s.url), s.Resident().Code()
+	p.signIn(code)
+	p.voteNo()
+	p.says(heldHeading)
+	s.CloseVote()
+	p.says("Too few people voted online")
+	p.says("you can still vote on paper")
 }
 
 func (p *tab) learnOfFloor(code string) {

@@ -114,6 +114,20 @@ func TestServiceCountsFromTheFirstBatchWhenItIsRerun(t *testing.T) {
 	}
 }
 
+func TestTheWaitAfterALossOfPowerCountsFromItsEnd(t *testing.T) {
+	c := Circumstances{Faults: map[int][]history.Fault{town: {
+		{Do: scenario.Kill, Replicas: []int{0}, From: 1, To: 3},
+		{Do: scenario.PowerOff, Replicas: []int{1}, From: 10, To: 20},
+		{Do: scenario.Kill, Replicas: []int{0}, From: 22, To: 30},
+	}}}
+	before, during, late := comes(1, served(1, 1, 2)...), comes(11, served(2, 1, 12)...), comes(15, served(3, 1, 26)...)
+	got := tally(t, c, before, during, late, comes(21, served(4, 1, 23)...)).Of(AfterPower)
+	if got.Len() != 2 || got.Percentile(0) != 0 || got.Max != 7 {
+		t.Errorf("got %+v, want 0 and 7 s", got)
+	}
+	expectNear(t, "the wait of one who was never served", tally(t, c, comes(15)).Of(AfterPower).Max, Unserved)
+}
+
 func TestARunThatEndsBeforeItsVectorsIsVoid(t *testing.T) {
 	voters := batch(1, 100, 1, 0.01, 2)
 	for _, v := range voters {

@@ -40,6 +40,7 @@ const (
 	IdealFill      Measure = "ideal_fill"
 	Service        Measure = "service"
 	ServiceFaulted Measure = "service_faulted"
+	AfterPower     Measure = "after_power" // from the end of a loss of power that they met until they may leave
 	Return         Measure = "return"
 	Members        Measure = "members"
 	Lag            Measure = "lag"

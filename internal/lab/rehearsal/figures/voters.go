@@ -3,7 +3,6 @@ package figures
 import (
 	"slices"
 
-	"referendum/federation"
 	"referendum/internal/lab/rehearsal/history"
 	"referendum/internal/lab/rehearsal/scenario"
 	"referendum/protocol"
@@ -84,6 +83,9 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	if at, ever := story.mayLeave(); ever && !story.vanished {
 		t.Of(Leave).Add(at - story.arrival)
 	}
+	if !story.vanished {
+		t.addAfterPower(story, c)
+	}
 	switch cause := story.failure(); {
 	case story.voted():
 		t.addVoted(story, c, first)
@@ -123,19 +125,46 @@ func (t *Tally) addVoted(story *Story, c Circumstances, first *Stay) {
 	}
 }
 
-// measure says which service time a voter counts in. They met a fault if one
-// was in force, at some time between their arrival and until, at any replica of
-// their office or at the relay of one of their runs. The recovery that follows a
-// fault's end is not part of it.
-func (c Circumstances) measure(story *Story, until float64) Measure {
-	during := func(f history.Fault) bool { return f.During(story.arrival, until) }
-	atRelay := func(relay federation.ReplicaID) bool {
-		return slices.ContainsFunc(c.Faults[relay.Office], func(f history.Fault) bool {
-			return during(f) && slices.Contains(f.Replicas, relay.Replica)
-		})
+// addAfterPower counts how long after the power's return a voter still had to wait, if they met its loss.
+func (t *Tally) addAfterPower(story *Story, c Circumstances) {
+	left, ever := story.mayLeave()
+	until := story.ended
+	if story.voted() {
+		until = story.lastReceipt()
 	}
-	if slices.ContainsFunc(c.Faults[story.office], during) || slices.ContainsFunc(story.relays, atRelay) {
+	met := c.faultsMet(story, until)
+	switch first := slices.IndexFunc(met, func(f history.Fault) bool { return f.Do == scenario.PowerOff }); {
+	case first < 0:
+	case ever:
+		t.Of(AfterPower).Add(max(left-met[first].To, 0))
+	default:
+		t.Of(AfterPower).Add(Unserved)
+	}
+}
+
+// measure says which service time a voter counts in.
+func (c Circumstances) measure(story *Story, until float64) Measure {
+	if len(c.faultsMet(story, until)) > 0 {
 		return ServiceFaulted
 	}
 	return Service
+}
+
+// faultsMet returns the faults that were in force, at some time between a voter's
+// arrival and until, at any replica of their office or at the relay of one of
+// their runs. The recovery that follows a fault's end is not part of it.
+func (c Circumstances) faultsMet(story *Story, until float64) (met []history.Fault) {
+	for _, f := range c.Faults[story.office] {
+		if f.During(story.arrival, until) {
+			met = append(met, f)
+		}
+	}
+	for _, relay := range story.relays {
+		for _, f := range c.Faults[relay.Office] {
+			if f.During(story.arrival, until) && slices.Contains(f.Replicas, relay.Replica) {
+				met = append(met, f)
+			}
+		}
+	}
+	return met
 }

@@ -36,13 +36,35 @@ func (f *Fleet) Play(ctx context.Context, begun func(history.Fault)) {
 	var playing sync.WaitGroup
 	playing.Go(func() { f.maintain(ctx, begun) })
 	for number, fault := range f.Plan.Scenario.Faults {
-		for _, office := range f.Plan.Scenario.Targets(number) {
+		for _, office := range f.targets(number) {
 			if concerned[office] && fault.At >= f.startedAt && !fault.Do.IsMaintenance() {
 				playing.Go(func() { f.play(ctx, number, office, begun) })
 			}
 		}
 	}
 	playing.Wait()
+}
+
+// targets returns the offices that a fault hits.
+func (f *Fleet) targets(number int) []int {
+	s := f.Plan.Scenario
+	offices := s.Targets(number)
+	for office := range s.Offices {
+		if len(f.Plan.ReplicasOn(s.Faults[number].Machines, office)) > 0 {
+			offices = append(offices, office)
+		}
+	}
+	return offices
+}
+
+// awaitPower holds back a machine that is started again while the scenario has it off. So its power can
+// really be cut, and its replicas still return on time, however long the rehearsal takes to make its plan.
+func (c Config) awaitPower(ctx context.Context) {
+	for _, fault := range c.Plan.Scenario.Faults {
+		if slices.Contains(fault.Machines, c.Machine) && fault.At <= c.Clock.Now() {
+			c.Clock.Await(ctx.Done(), fault.At+*fault.For)
+		}
+	}
 }
 
 // StandStill pauses all of this machine's replicas until some time.
@@ -101,6 +123,9 @@ func (f *Fleet) play(ctx context.Context, number, office int, begun func(history
 	record := history.Fault{
 		Number: number, Do: fault.Do, Office: office, From: f.Clock.Now(), To: history.Never,
 		Replicas: f.Plan.Scenario.Victims(number, office, leader),
+	}
+	if fault.Do == scenario.PowerOff {
+		record.Replicas = f.Plan.ReplicasOn(fault.Machines, office)
 	}
 	officials := map[scenario.Action]func(context.Context, int){scenario.DeclareFailed: f.declare, scenario.Recover: f.recoverSums, scenario.LeaveOut: f.leaveOut}
 	if act := officials[fault.Do]; act != nil {

@@ -67,6 +67,7 @@ type Fleet struct {
 // Start lays out the machine's replicas and starts them. They must be stopped
 // even if there is an error.
 func Start(ctx context.Context, c Config) (*Fleet, error) {
+	c.awaitPower(ctx)
 	f := &Fleet{
 		Config: c, client: remote.NewClient(c.Manifest, remote.ClientConfig{Official: true}),
 		replicas: map[federation.ReplicaID]*replica{}, startedAt: c.Clock.Now(),

@@ -56,6 +56,13 @@ func New(s *scenario.Scenario, hosts []Host) (*Plan, error) {
 			return nil, fmt.Errorf("the host %s: %w", host.Name, err)
 		}
 	}
+	for number, fault := range s.Faults {
+		for _, machine := range fault.Machines {
+			if machine < 0 || machine >= len(hosts) || !hosts[machine].Servers {
+				return nil, fmt.Errorf("fault %d (%s): the host list has no machine %d for servers", number+1, fault.Do, machine)
+			}
+		}
+	}
 	p := &Plan{Scenario: s, Hosts: hosts, Schedule: s.Schedule()}
 	p.seats, p.crowds = make([][]seat, len(s.Offices)), make([][]int, len(s.Offices))
 	offices := make([]int, len(s.Offices))
@@ -147,6 +154,16 @@ func (p *Plan) Replicas(machine int) (ids []federation.ReplicaID) {
 		}
 	}
 	return ids
+}
+
+// ReplicasOn returns those of an office's replicas that run on any of some machines.
+func (p *Plan) ReplicasOn(machines []int, office int) (replicas []int) {
+	for replica, seat := range p.seats[office] {
+		if slices.Contains(machines, seat.machine) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
 }
 
 // ShareOfVoters returns an office's share of all offices' peaks.

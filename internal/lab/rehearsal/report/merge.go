@@ -138,6 +138,7 @@ func (r *Report) addVoters(t *figures.Tally, uncounted int64) {
 	r.Service, r.ServiceFaulted = timesOf(t.Of(figures.Service)), timesOf(t.Of(figures.ServiceFaulted))
 	r.Paths, r.FaultedPaths = pathsOf(t, figures.Service), pathsOf(t, figures.ServiceFaulted)
 	r.SteadyWait, r.Leave = timesOf(t.Of(figures.SteadyWait)), timesOf(t.Of(figures.Leave))
+	r.AfterPower = timesOf(t.Of(figures.AfterPower))
 	r.Enquiries = Enquiries{n[figures.Enquiries], n[figures.Unheard]}
 	r.Steps = map[string]Times{}
 	for _, step := range figures.Steps {

@@ -33,6 +33,7 @@ type Report struct {
 	IdealFill      Times            `json:"ideal_fill_s"`
 	Service        Times            `json:"service_s"`
 	ServiceFaulted Times            `json:"service_faulted_s"`
+	AfterPower     Times            `json:"after_power_s,omitzero"`
 	Steps          map[string]Times `json:"service_steps_s"`
 	Paths          []Path           `json:"service_paths_s"`
 	FaultedPaths   []Path           `json:"service_faulted_paths_s"`

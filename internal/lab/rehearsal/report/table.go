@@ -44,6 +44,9 @@ func (r *Report) Print(to io.Writer) error {
 	for _, path := range r.FaultedPaths {
 		row("  if "+path.Name, "%v", path)
 	}
+	if r.AfterPower.Count > 0 {
+		row("after_power_s", "%v", r.AfterPower)
+	}
 	row("wait_s", "%v", r.Wait)
 	row("steady_wait_s", "%v", r.SteadyWait)
 	row("leave_s", "%v", r.Leave)

@@ -15,6 +15,7 @@ type Action string
 // The actions.
 const (
 	Kill          Action = "kill"
+	PowerOff      Action = "power_off"
 	Pause         Action = "pause"
 	Wipe          Action = "wipe"
 	Rewind        Action = "rewind"
@@ -34,7 +35,7 @@ const (
 	ReplaceOfficial Action = "replace_official"
 )
 
-var actions = []Action{Kill, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover, LeaveOut}
+var actions = []Action{Kill, PowerOff, Pause, Wipe, Rewind, Isolate, CutUplink, CutVoters, Slow, Skew, DeclareFailed, Recover, LeaveOut}
 
 var maintenance = []Action{Upgrade, Downgrade, ReplaceKey, Move, ReplaceOfficial}
 
@@ -60,7 +61,8 @@ type Fault struct {
 	Do       Action   `json:"do"`
 	Offices  Selector `json:"offices"`
 	Replicas Victims  `json:"replicas"`
-	For      *float64 `json:"for_s"` // nil: for good
+	Machines []int    `json:"machines"` // for PowerOff, in place of the two above: places in the host list
+	For      *float64 `json:"for_s"`    // nil: for good
 	CopyAt   *float64 `json:"copy_at_s"`
 	DelayMS  float64  `json:"delay_ms"`
 	By       float64  `json:"by_s"`
@@ -118,6 +120,12 @@ func (s *Scenario) checkFault(f *Fault) error {
 		return errors.New("slow, and nothing else, takes a positive delay_ms")
 	case (f.Do == Skew) != (f.By != 0) || !isTime(math.Abs(f.By)):
 		return errors.New("skew, and nothing else, takes a by_s of at most a day")
+	case (f.Do == PowerOff) != (len(f.Machines) > 0):
+		return errors.New("power_off, and nothing else, takes machines")
+	case f.Do == PowerOff && (f.For == nil || f.Replicas != All || f.Offices.ids != nil || f.Offices.group != group{}):
+		return errors.New("power_off needs a for_s, and takes neither offices nor replicas")
+	case f.Do == PowerOff:
+		return nil
 	}
 	return s.checkSelector(f.Offices)
 }
@@ -145,6 +153,7 @@ func (s *Scenario) checkSelector(selector Selector) error {
 
 // Targets returns the offices that a fault hits, ascending. A share is rounded
 // to the nearest number of offices, and hits at least one unless it is zero.
+// It returns none for [PowerOff], whose offices depend on the plan.
 func (s *Scenario) Targets(fault int) []int {
 	selector := s.Faults[fault].Offices
 	group := selector.group

@@ -209,6 +209,9 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		return Event{}
 	}
 	mustRead(r)
+	if kind == effectIssued || kind == kindIssue || kind == kindLodge {
+		b.waiters.latest = nil
+	}
 	delete(b.trusted, run)
 	return event
 }

@@ -576,6 +576,7 @@ func FuzzEntries(f *testing.F) {
 	first := replica.Entry{Index: 1, Term: 1, Data: r.issue()}
 	effect := newBox().Judge(first)
 	pulse := Pulse{Evening: record.Evening{Interruptions: []record.Interruption{{From: federationtest.Opens, To: federationtest.Closes}}}, Missed: []int{1, 2, 3}, Refused: 1, Expected: []int{4}}
+	pulse.Faint, pulse.HushIsCut = record.Evening{LastVoter: federationtest.Opens}, true
 	for _, seed := range [][]byte{other.issue(), VoidEntry(r.id), CloseEntry(1, federationtest.Closes, other.Requests), {1, v1Close, 0}, head(kindHoldV2, other.id, 0), pulse.Entry()} {
 		f.Add(seed)
 	}

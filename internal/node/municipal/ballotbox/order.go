@@ -117,7 +117,7 @@ func (b *Box) lanesFor(order *record.Order) (federation.Lanes, error) {
 	case b.withdrewNothing():
 		return 0, refuse("every referendum has closed, and its count stands")
 	case b.withdrawn():
-		return 0, refuse("the vote is withdrawn")
+		return 0, refuse(record.WithdrawnWords)
 	case order.Withdraw != nil:
 		return b.own().Lanes() &^ b.closed, nil
 	case order.Extend != nil:

@@ -20,6 +20,11 @@ type Pulse struct {
 	Missed []int
 	// Expected are the line's names for some voters who would come to the next leader.
 	Expected []int
+	// Faint has the faint signs that cannot hold the doors. They are in no seal, but can have one marked.
+	// Its last voter is zero, unless it is such a sign that nobody has been heard since then.
+	Faint record.Evening
+	// HushIsCut says that the voters have stopped too suddenly for that sign to be a mere report.
+	HushIsCut bool
 }
 
 // MaxMissed is the most places in a pulse.
@@ -29,7 +34,15 @@ const MaxMissed = 64
 func (p *Pulse) Entry() []byte {
 	b := wire.AppendU64(p.Append(head(kindPulse, shuffle.RunID{}, 0)), uint64(max(p.Silent.UnixMilli(), 0)))
 	b = wire.AppendList(wire.AppendU32(b, int(p.Refused)), p.Missed, wire.AppendU32)
-	return wire.AppendList(b, p.Expected, wire.AppendU32)
+	return p.appendFaint(wire.AppendList(b, p.Expected, wire.AppendU32))
+}
+
+// appendFaint ends the entry with the faint signs. Nearly every pulse has none, and ends before them.
+func (p *Pulse) appendFaint(b []byte) []byte {
+	if p.Faint.IsZero() {
+		return b
+	}
+	return wire.AppendBool(p.Faint.Append(b), p.HushIsCut)
 }
 
 func readPulse(r *wire.Reader) Pulse {
@@ -39,13 +52,16 @@ func readPulse(r *wire.Reader) Pulse {
 	}
 	p.Refused = federation.Lanes(r.U32())
 	p.Missed, p.Expected = wire.ReadList(r, MaxMissed, (*wire.Reader).U32), wire.ReadList(r, MaxMissed, (*wire.Reader).U32)
+	if r.Len() > 0 {
+		p.Faint, p.HushIsCut = record.ReadEvening(r), r.Bool()
+	}
 	return p
 }
 
 // judgePulse takes the leader's word. The entry is its own effect.
 func judgePulse(entry []byte) []byte {
 	_, _, r := split(entry)
-	if p := readPulse(r); r.Done() != nil || !p.IsValid() {
+	if p := readPulse(r); r.Done() != nil || !p.IsValid() || !p.Faint.IsValid() {
 		return nil
 	}
 	return entry

@@ -20,7 +20,8 @@ type Waiter struct {
 // waiters are those that the log has. Some have been served since.
 type waiters struct {
 	byPlace map[int][]Waiter
-	swept   int // how many places the last sweep left
+	swept   int   // how many places the last sweep left
+	latest  []int // the places of some who have been logged since a ballot last was
 }
 
 // maxWaiters is how many are kept of one credential. One would not do, since a door may have forged it.
@@ -65,6 +66,9 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 	for _, w := range readWaiters(r) {
 		if voter, onRoll := b.roll.Index(w.Request.Credential); onRoll {
 			all[voter] = b.withWaiter(all[voter], w)
+			if len(b.waiters.latest) < MaxMissed {
+				b.waiters.latest = append(b.waiters.latest, voter)
+			}
 		}
 	}
 	// Nearly all are served within seconds. A sweep each time that they have doubled costs a constant for each.
@@ -105,12 +109,12 @@ func (b *Box) Genuine(some []Waiter) (genuine []Waiter) {
 	return genuine
 }
 
-// Unlogged returns the lanes in which a close should list a waiter, and for which the log has no genuine request of that voter.
+// Unlogged returns the lanes in which a close should list a waiter who is entitled, and for which the log has no genuine request of that voter.
 func (b *Box) Unlogged(voter int, w Waiter) federation.Lanes {
 	if b.Cheated(voter) {
 		return 0
 	}
-	lanes := w.Lanes & w.Request.Lanes & b.EntitledIn(voter) &^ b.Settled(voter)
+	lanes := w.Lanes & w.Request.Lanes &^ b.Settled(voter)
 	for _, logged := range b.waiters.byPlace[voter] {
 		covers := lanes & logged.Lanes & logged.Request.Lanes
 		if covers != 0 && (logged.Request == w.Request || len(b.Genuine([]Waiter{logged})) > 0) {
@@ -132,6 +136,9 @@ func (b *Box) Waiters(lane int) map[int][]federation.Request {
 	}
 	return requests
 }
+
+// LatestWaiters returns the places on the roll of some waiters who have been logged since a ballot last was.
+func (b *Box) LatestWaiters() []int { return b.waiters.latest }
 
 // Waited returns the lanes for which the log has a voter as a waiter. It may leave out those that are settled.
 func (b *Box) Waited(voter int) (lanes federation.Lanes) {

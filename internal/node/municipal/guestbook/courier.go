@@ -1,6 +1,7 @@
 package guestbook
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -22,6 +23,7 @@ type Courier struct {
 	Closes   func(lane int) time.Time
 
 	newer, older []record // those that came since the last round, and before it
+	unsure       []record // those that were sent while the door had no leader, perhaps to nobody
 	hasLeader    bool
 	isDue        bool // a round is
 }
@@ -39,7 +41,7 @@ func (c *Courier) Enter(w ballotbox.Waiter, kept func()) {
 // Follow names a new leader, which gets all joins at once, or none.
 func (c *Courier) Follow(leader int) {
 	if c.hasLeader = leader != replica.NoLeader; c.hasLeader {
-		c.older, c.newer = nil, append(c.older, c.newer...)
+		c.unsure, c.older, c.newer = nil, nil, slices.Concat(c.unsure, c.older, c.newer)
 		c.send(c.newer)
 		c.plan()
 	}
@@ -52,9 +54,10 @@ func (c *Courier) plan() {
 	}
 }
 
+// round runs without a leader too, since the replicas may have one that only this door cannot reach.
 func (c *Courier) round() {
 	if c.isDue = false; !c.hasLeader {
-		return
+		c.unsure = append(c.unsure, c.older...)
 	}
 	c.send(c.older)
 	c.older, c.newer = c.newer, nil

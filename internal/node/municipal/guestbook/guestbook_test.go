@@ -16,6 +16,8 @@ import (
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
+	public "referendum/record"
+	"referendum/record/recordtest"
 	"referendum/wire"
 )
 
@@ -158,6 +160,23 @@ func TestAForgedJoinDoesNotStandForAGenuineOne(t *testing.T) {
 	}
 	if got := d.book.Requests(0); !slices.Equal(got, []federation.Request{genuine.Request}) {
 		t.Errorf("the book has %d requests, or not the genuine one", len(got))
+	}
+}
+
+// A replica that has just started, or is cut off, may lack the order that has given a voter her vote.
+func TestABookWithoutALeaderKeepsTheJoinOfAVoterWhomItsLogDoesNotEntitle(t *testing.T) {
+	for _, isReinstated := range []bool{true, false} {
+		d := newDesk(t, replica.NoLeader)
+		officials := recordtest.NewDesk(d.town, 0, 0)
+		d.apply(ballotbox.OrderEntry(officials.Cancellation(0, public.Cancellation{Cause: public.Died})))
+		d.book.Enter(d.join(0), func() {})
+		if d.clock.Run(time.Minute); isReinstated {
+			d.apply(ballotbox.OrderEntry(officials.Listing(0, 0)))
+		}
+		d.book.Follow(1, 2)
+		if isKept := len(d.book.Requests(0)) == 1; isKept != isReinstated {
+			t.Errorf("she is reinstated: %v, and the book has her join: %v", isReinstated, isKept)
+		}
 	}
 }
 

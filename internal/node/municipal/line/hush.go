@@ -5,7 +5,6 @@ import (
 
 	"referendum/internal/shutting"
 	"referendum/internal/timing"
-	"referendum/record"
 )
 
 // This file weighs signs of an outage that are too faint for missing.go. What shows that voters can reach an
@@ -14,6 +13,7 @@ import (
 // A hush is the time since a voter was last heard. It has the weight of each who has gone missing in it, by place on the roll.
 type hush struct {
 	since  time.Duration // when that voter sent her frame, on the host's clock
+	from   time.Duration // when an outage that explains it may have begun
 	missed map[int]int
 	weight int
 	cutOff bool // it is too sudden to be a mere report
@@ -23,25 +23,36 @@ type hush struct {
 // often end with such a dropout. One whose packets stop has not left by choice, and is enough.
 const suspectHush = 2
 
-// believesFaintSigns reports whether the closing time is so long after last call that no report can keep a calm office open.
-// To believe a false sign then costs only a needless mark. With shorter times it would delay every total.
-func (l *Line) believesFaintSigns() bool {
-	return !l.evening.rule.Lenient && l.evening.rule.Closes >= timing.Doubt
+// suspect enters a faint sign that has lasted from some time until now. It is an interruption like any other if the closing time is so long
+// after last call that no report can keep a calm office open. With shorter times a false one would delay every total, so it can only have the seal marked.
+func (l *Line) suspect(cause shutting.Cause, from time.Duration) {
+	e, now := &l.evening, l.Host.Now()
+	if !e.rule.Lenient && e.rule.Closes >= timing.Doubt {
+		l.interrupt(cause, from)
+		return
+	}
+	l.enterIn(&e.faint, shutting.Interruption{Cause: shutting.Reported, From: min(from, now), To: now})
 }
 
-// missInHush notes a voter who has gone missing, unless another has got through since she went.
-func (l *Line) missInHush(v *voter, how ending) {
+// missInHush notes a voter who has gone missing by some time, unless another has got through since.
+func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 	h, weight := &l.blackout.hush, suspectHush/2
 	if how == stopped {
 		weight = suspectHush
 	}
-	if !l.believesFaintSigns() || !l.canBeMissed(v.index) || weight <= h.missed[v.index] || l.goneBy(v, how) < h.since {
+	if !l.canBeMissed(index) || weight <= h.missed[index] || goneBy < h.since {
 		return
+	}
+	if h.weight == 0 {
+		h.from = l.evening.spoke
+	}
+	if h.from == shutting.LongAgo { // an earlier leader heard that voter, and before the evening
+		h.from = min(l.elected, l.steadyOf(l.watchedFrom(l.office.Lanes()&^l.Box.Closed())))
 	}
 	if h.missed == nil {
 		h.missed = map[int]int{}
 	}
-	h.weight, h.missed[v.index], l.stale = h.weight+weight-h.missed[v.index], weight, true
+	h.weight, h.missed[index], l.stale = h.weight+weight-h.missed[index], weight, true
 	h.cutOff = h.cutOff || how == stopped && l.stoppedDead()
 }
 
@@ -68,12 +79,14 @@ func (l *Line) goneBy(v *voter, how ending) time.Duration {
 	return by
 }
 
-// noteHush enters the interruption that the hush is, if it is one.
+// noteHush enters the sign that the hush is, if it is one. An outage that is shorter than two dials keeps nobody out.
 func (l *Line) noteHush() {
-	if h := &l.blackout.hush; h.cutOff {
-		l.interrupt(shutting.CutOff, l.evening.spoke)
-	} else if h.weight >= suspectHush {
-		l.interrupt(shutting.Reported, l.evening.spoke)
+	switch h := &l.blackout.hush; {
+	case h.weight < suspectHush || l.Host.Now()-h.from < shutOut:
+	case h.cutOff:
+		l.suspect(shutting.CutOff, h.from)
+	default:
+		l.suspect(shutting.Reported, h.from)
 	}
 }
 
@@ -83,16 +96,10 @@ func (l *Line) endHush(v *voter) {
 	l.blackout.hush = hush{since: max(l.blackout.hush.since, l.Host.Now()-v.pace.RoundTrip/2)}
 }
 
-// inheritHush goes on with a report or a cut that began by the last leader's last voter, and outlasted her.
-func (l *Line) inheritHush(e record.Evening) {
-	heardBy := e.LastVoter
-	if heardBy.IsZero() { // a pulse has no voter from before the evening
-		heardBy = l.watchedFrom(l.office.Lanes() &^ l.Box.Closed())
+// hushedSince returns when the hush began, if it is a sign. Otherwise it returns zero.
+func (l *Line) hushedSince() time.Time {
+	if l.blackout.hush.weight < suspectHush {
+		return time.Time{}
 	}
-	for _, i := range e.Interruptions {
-		if h := &l.blackout.hush; l.believesFaintSigns() && !i.Cause.IsKnown() && !i.From.After(heardBy) && i.To.Sub(heardBy) >= shutOut {
-			h.weight, h.cutOff = suspectHush, h.cutOff || i.Cause == shutting.CutOff
-			l.evening.spoke = max(l.evening.spoke, min(l.steadyOf(i.From), l.Host.Now()))
-		}
-	}
+	return l.timeOf(l.blackout.hush.from).Truncate(time.Millisecond)
 }

@@ -1,6 +1,7 @@
 package line
 
 import (
+	"math/big"
 	"time"
 
 	"referendum/internal/shutting"
@@ -15,6 +16,22 @@ const shutOut = 2*timing.Stagger - timing.Slack
 // firstBack is how long after an outage the first whom it kept out have joined.
 const firstBack = timing.DialWait + timing.Reach
 
+// witnesses are voters who say the same. None counts twice.
+type witnesses struct {
+	places big.Int // a bit for each place on the roll
+	count  int
+}
+
+// add reports whether a voter is new among them.
+func (w *witnesses) add(index int) bool {
+	if w.places.Bit(index) != 0 {
+		return false
+	}
+	w.places.SetBit(&w.places, index, 1)
+	w.count++
+	return true
+}
+
 // lullIsRecent reports whether the first whom it kept out may still be joining. Later, liars could point at any quiet moment.
 func (l *Line) lullIsRecent() bool {
 	return l.Host.Now() < l.blackout.lull.To+firstBack
@@ -28,8 +45,7 @@ func (l *Line) noteLull(now time.Duration) {
 		lull.From = max(lull.From, lull.To-timing.Unacked-timing.MostBeat) // a longer outage would have cost them their connections
 	}
 	if !l.lullIsRecent() || l.calledBy(l.timeOf(max(lull.From, l.evening.spoke)), open) == l.calledBy(l.timeOf(b.lull.From), open) {
-		b.lull, b.against, b.keptOut = lull, len(l.stays), 0
-		b.believed.SetInt64(0)
+		b.lull, b.against, b.keptOut, b.delayed = lull, len(l.stays), witnesses{}, witnesses{}
 	}
 }
 
@@ -41,9 +57,9 @@ func (l *Line) noteRedial(v *voter) {
 	}
 	if old := c.last; !old.replaced && old.joined < b.lull.To && l.connected(old) && old.request != v.request {
 		old.replaced = true
-		if b.against--; b.keptOut > 0 {
-			l.judgeLull()
-		}
+		b.against--
+		l.judgeLull(&b.delayed, l.suspect)
+		l.judgeLull(&b.keptOut, l.interrupt)
 	}
 }
 
@@ -51,34 +67,45 @@ func (l *Line) noteRedial(v *voter) {
 // since they are those who still had a door to try. Whoever began earlier may have only dead dials left, and needs the whole way back.
 func (l *Line) noteNewcomer(v *voter) {
 	b, now, waited := &l.blackout, l.Host.Now(), l.keptOutFor(v)
-	// A dead door explains a short wait, and one who began while others still got through may have had trouble of its own.
-	isFaint := waited < shutOut || now-waited < b.lull.From-shutOut
-	if v.weighed || now-waited > b.lull.To-timing.Stagger || isFaint && !l.believesFaintSigns() {
+	whole := waited + min(v.pace.RoundTrip, timing.Stagger/3) // keptOutFor leaves a round trip to spare, which must not hide a dial
+	// On a slow line a short wait shows nothing, since one more round trip takes as long as a lost dial.
+	if v.weighed || now-whole > b.lull.To-timing.Stagger+timing.Slack || whole < min(v.pace.RoundTrip, shutOut) {
 		return
 	}
-	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v) || b.believed.Bit(v.index) != 0 {
+	// One who began while others still got through may have had trouble of her own, or be on her way back from an earlier report.
+	isEarly := now-waited < b.lull.From-timing.DialWait
+	if isEarly && now < l.backFrom(l.last(shutting.Reported)) {
 		return
 	}
-	b.believed.SetBit(&b.believed, v.index, 1)
-	b.keptOut++
-	l.judgeLull()
+	isFaint := isEarly || whole < shutOut // a dead door explains a short wait
+	if l.troubleExplainsLull() || !l.lullIsRecent() || !l.lullMayBeOutage(v, isFaint) {
+		return
+	}
+	if b.delayed.add(v.index) {
+		l.judgeLull(&b.delayed, l.suspect)
+	}
+	if !isFaint && b.keptOut.add(v.index) {
+		l.judgeLull(&b.keptOut, l.interrupt)
+	}
 }
 
-// noteAskingAgain takes that word from a voter who comes after a lull for an answer that she has missed. She is no newcomer to the line.
+// noteAskingAgain takes that word from a voter who is no newcomer to the line. She comes after a
+// lull for an answer that she has missed, or has been away for longer than a failed door explains.
 func (l *Line) noteAskingAgain(v *voter) {
-	if l.lullIsRecent() && v.lanes&l.Box.Spent(v.index) != 0 && !v.weighed {
+	c := l.callers[v.index]
+	wasAway := c != nil && !l.connected(c.last) && l.Host.Now()-c.last.spoke > l.wayBack(v)
+	if l.lullIsRecent() && (wasAway || v.lanes&l.Box.Spent(v.index) != 0) && !v.weighed {
 		l.noteNewcomer(v)
 		v.weighed = true
 	}
 }
 
 // judgeLull takes it for an outage if more say so than have outlived it. After the closing time, it takes as many as show any other outage.
-func (l *Line) judgeLull() {
-	isOverdue := l.office.Lanes()&^(l.Box.Closed()|l.hours.overdue) == 0
-	if b := &l.blackout; b.keptOut > b.against && (!isOverdue || b.keptOut >= fewestMissed) {
+func (l *Line) judgeLull(by *witnesses, enter func(shutting.Cause, time.Duration)) {
+	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
+	if isOverdue := open&^l.hours.overdue == 0; by.count > max(b.against, 0) && (!isOverdue || by.count >= fewestMissed) {
 		// Dials that were made just before it have died in it. Nobody knows how much of a longer lull was an outage.
-		evening := l.steadyOf(l.watchedFrom(l.office.Lanes() &^ l.Box.Closed()))
-		l.interrupt(shutting.Reported, max(b.lull.From-timing.Stagger, evening))
+		enter(shutting.Reported, max(b.lull.From-timing.Stagger, l.steadyOf(l.watchedFrom(open))))
 	}
 }
 
@@ -88,10 +115,15 @@ func (l *Line) troubleExplainsLull() bool {
 }
 
 // lullMayBeOutage reports whether a newcomer's word about it can count. That takes a lane whose doors
-// are open, and the lull must have begun before the last call of each such lane.
-func (l *Line) lullMayBeOutage(v *voter) bool {
+// are open, and the outage must have begun before the last call of each such lane. It has if the lull did, or if it has kept out a
+// newcomer who began in time for that lane. A slow voter's last frames can still arrive when new dials already fail.
+func (l *Line) lullMayBeOutage(v *voter, isFaint bool) bool {
 	ahead := l.office.Lanes() &^ (l.Box.Closed() | l.barred())
-	return v.lanes&ahead != 0 && l.calledBy(l.timeOf(l.blackout.lull.From), ahead) == ahead && !l.awaitedOpening(v)
+	inTime := l.calledBy(l.timeOf(l.blackout.lull.From), ahead)
+	if !isFaint {
+		inTime |= l.calledBy(v.began, v.lanes&ahead)
+	}
+	return v.lanes&ahead != 0 && inTime == ahead && !l.awaitedOpening(v)
 }
 
 // awaitedOpening reports whether that explains a voter's wait.

@@ -133,6 +133,17 @@ func TestAFloodOfDialsLeavesTheNetworkToThoseWhoAreServed(t *testing.T) {
 	}
 }
 
+// A proxy answers every dial, so a refused voter sends her hello too, and turns to the next door at once.
+// The model estimates that at 8 packets for each of three doors.
+func TestAFloodBehindAProxyLeavesTheOfficeServing(t *testing.T) {
+	known.Bug(t, "overload-stops-a-town-behind-a-proxy", "were served behind the proxy")
+	o := open(office{network: 400, processors: 1e6, deep: true, refusal: 24.0 / 90})
+	o.run(200, 30*time.Second)
+	if served, _ := o.run(5*o.network, 30*time.Second); served < 0.5*o.network {
+		t.Errorf("%.0f a second were served behind the proxy, of %.0f", served, o.network)
+	}
+}
+
 // The dials leave room for 227 a second. Release 0.8.0 served 209.
 func TestWhatAFloodOfDialsLeavesOfTheNetworkIsUsed(t *testing.T) {
 	if served, _ := servedInAFlood(); served < 209 {

@@ -63,6 +63,7 @@ type questionView struct {
 	Held       bool        `json:"held"`
 	Barred     string      `json:"barred"` // "voteWithdrawn", "cancelled", or empty
 	BelowFloor bool        `json:"belowFloor"`
+	Paper      bool        `json:"paper"`
 	Result     *resultView `json:"result,omitempty"`
 }
 
@@ -212,7 +213,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(m.Mixing.LastCallBefore(closes)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
-			Barred: barredBy(enquiry, i), BelowFloor: slices.Contains(enquiry.BelowFloor, i),
+			Barred: barredBy(enquiry, i), BelowFloor: slices.Contains(enquiry.BelowFloor, i), Paper: !m.Referenda[i].PaperCloses.IsZero(),
 		})
 	}
 	return view

@@ -102,6 +102,7 @@ function cardOf(question, state) {
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
     state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
+    state === "refused" && question.paper && (result?.problem?.key ?? "stranded") === "stranded" && paragraph(text("problem.strandedPaper")),
     state === "keptOut" && paragraph(text(`notice.${result?.problem?.notice}`)),
     state === "late" && paragraph(text("hours.lateHelp")),
     state === "missed" && result && paragraph(text("question.absent")),
