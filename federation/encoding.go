@@ -30,8 +30,10 @@ const (
 	// LineageVersion is the first that declares which vote it follows or corrects. It also has the rule of
 	// plurality, up to six keepers for an office, waiting rooms and the address of the second page.
 	LineageVersion = 6
+	// SteadyVersion is laid out like version 6. Its offices follow stricter rules, which earlier logs would not meet.
+	SteadyVersion = 7
 	// Version is that of a new manifest.
-	Version = 6
+	Version = 7
 
 	// The first versions with Mixing.Overtime, with an office's Reserve and Places,
 	// and with paragraphs and translations.

@@ -60,8 +60,20 @@ func TestManifestDerivesTheTree(t *testing.T) {
 
 // If this fails, the format has changed: raise its version, and mend docs/manifest.md.
 func TestManifestFormatIsStable(t *testing.T) {
-	if m := uneven().Manifest; m.Version != 6 || m.Fingerprint() != "f231 3ed9 3bd6 61de 5dd2 7811 a729 05b2" {
+	if m := uneven().Manifest; m.Version != 7 || m.Fingerprint() != "3299 c164 ec96 d185 9f47 366a 1e4d bd80" {
 		t.Errorf("got version %d and %s", m.Version, m.Fingerprint())
+	}
+}
+
+func TestVersion6KeepsItsBytesAndTakesVoters(t *testing.T) {
+	f := uneven()
+	federationtest.MakeOlder(f.Manifest, 6)
+	m, err := federation.ParseManifest(federationtest.SignAnew(f.Organiser, f.Manifest.Encode()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m.Fingerprint() != "f231 3ed9 3bd6 61de 5dd2 7811 a729 05b2" || !m.TakesVoters() {
+		t.Errorf("got %s, which takes voters: %t", m.Fingerprint(), m.TakesVoters())
 	}
 }
 

@@ -13,8 +13,8 @@ func TestTheReleaseHasItsChangelogAndItsFixtures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if newest := regexp.MustCompile(`(?m)^## .*`).Find(changelog); string(newest) != "## "+release {
-		t.Errorf("the release is %s, and the changelog starts with %q", release, newest)
+	if newest := regexp.MustCompile(`(?m)^## \d.*`).Find(changelog); string(newest) != "## "+release {
+		t.Errorf("the release is %s, and the newest in the changelog is %q", release, newest)
 	}
 	if _, err := os.Stat(filepath.Join("../../internal/lab/compat/testdata", release)); err != nil {
 		t.Error(err)

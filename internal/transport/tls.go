@@ -143,7 +143,7 @@ func NewIdentity(m *federation.Manifest, self federation.ReplicaID, key sig.Priv
 }
 
 // LinkVersion is that of all that replicas send each other and put in their logs. Releases work together only if it is the same.
-const LinkVersion = 3
+const LinkVersion = 4
 
 // IsLink reports whether an ALPN name is that of a link to another replica.
 func (id *Identity) IsLink(protocol string) bool {

@@ -102,7 +102,7 @@ export const runVersionOf = (m) => Math.min(Math.max(1, m.version - 1), 3);
 export function parseManifest(file) {
   must(file.length <= 32 << 20, "the file is too large");
   return decode(file, (r) => {
-    const version = r.version("referendum manifest\n", 6);
+    const version = r.version("referendum manifest\n", 7);
     plainText(r.bytes(), 200);
     const organiser = r.take(32);
     const mixing = readMixing(r, version);

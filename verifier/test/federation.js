@@ -4,7 +4,7 @@
 //        │       └─ ISLE    is recorded as failed
 //        └─ EMPTY           has an empty log
 //
-// Its manifest is of version 6, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
+// Its manifest is of version 7, or of MANIFEST_VERSION. Its referendum has three options, or OPTION_COUNT.
 // From version 4 on the municipal offices are its areas, and TOWN has a weight of 3, or TOWN_WEIGHT. test/run.sh tries each.
 import { digest, importSecret, publicOf, sha256 } from "../src/crypto.js";
 import { times } from "../src/lists.js";
@@ -26,7 +26,7 @@ export function keyOf(name) {
   return key;
 }
 
-export const version = Number(process.env.MANIFEST_VERSION ?? 6);
+export const version = Number(process.env.MANIFEST_VERSION ?? 7);
 
 /** @param {Buffer[]} fields */
 const sinceVersion3 = (...fields) => cat(...(version >= 3 ? fields : []));

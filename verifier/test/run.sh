@@ -5,6 +5,7 @@ cd "$(dirname "$0")"
 
 node --test ./*.test.js
 TOWN_WEIGHT=2 node --test --test-name-pattern=areas_missed decision.test.js
+MANIFEST_VERSION=6 node --test {altered,blame,decision,encrypted,formats,lies,tail}.test.js
 MANIFEST_VERSION=5 node --test {altered,blame,decision,encrypted,formats,lies,tail}.test.js
 MANIFEST_VERSION=4 node --test {altered,blame,decision,encrypted,formats,lies,tail}.test.js
 MANIFEST_VERSION=4 TOWN_WEIGHT=2 node --test --test-name-pattern=areas_missed decision.test.js

@@ -1,5 +1,5 @@
 package self
 
-// Release is the newest heading of CHANGELOG.md. It is a variable only so that a build
+// Release is the newest version in CHANGELOG.md. It is a variable only so that a build
 // can give it another name, with -ldflags "-X referendum/internal/base/self.Release=NAME".
 var Release = "0.11.0"

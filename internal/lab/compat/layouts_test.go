@@ -49,30 +49,20 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 	}
 }
 
-// changedSinceTheLastRelease are the layouts of 0.10.0 that are gone, and why each may be.
+// changedSinceTheLastRelease are the layouts of 0.11.0 that are gone, and why each may be.
 var changedSinceTheLastRelease = []string{
 	// The versions themselves.
-	"Version = 5\t# federation", "LinkVersion = 2\t# transport",
-	// Only a manifest of version 6 has more in its head, and at the end of each office.
-	"# federation.encodeHead", "# federation.readHead", "# federation.appendOffice", "# federation.readOffice",
-	// A lodged receipt has two new kinds, and the old one keeps its bytes.
-	"AppendU32 AppendBool\t# record.Append", "# record.ReadLodgedReceipt",
-	// The embargo's messages pass only between servers. The last is its encoder: of equal layouts, only one is named.
-	"# embargo.parse", "version = 2\t# embargo", "AppendU64 AppendU32\t# keeping.body",
-	// The pulse has a new kind. A stored one of the old kind changes nothing, and no seal ever rested on it.
-	"kindPulse = 21\t# ballotbox", "# ballotbox.readPulse",
-	// A door's note of the voters whom it expected passed only between servers. The second is its encoder.
-	"# line.takeExpected", "AppendList AppendU32\t# notices.encode",
-	// The entry of waiters has the same bytes, but one waiter now has functions of its own. The second is the encoder again.
-	"# ballotbox.readWaiters", "AppendList AppendU32\t# lodging.Append",
-	// A keeper's answer passes only between servers, and now says whether its link has a queue.
-	"AppendU64 AppendU64\t# keeper.Encode", "# keeper.readAnswer",
+	"Version = 6\t# federation", "LinkVersion = 3\t# transport",
+	// A pulse may end with faint signs. One without them keeps its bytes.
+	"# ballotbox.readPulse",
+	// A follower's waiver passes only between servers. The stored ones are still read.
+	"# keeping.IsWaiver", "# replica.giveWaiver", "# replica.receiveWaiver", "AppendU64\t# replica.poll",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
 func TestEachLayoutOfTheLastReleaseStandsOrIsAccountedFor(t *testing.T) {
 	t.Parallel()
-	released := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(filepath.Join("layouts", "manifest-5-link-2.txt"))))))
+	released := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(filepath.Join("layouts", "manifest-6-link-3.txt"))))))
 	excuses := slices.Clone(changedSinceTheLastRelease)
 	for gone := range strings.Lines(without(released, layouts(t))) {
 		if i := slices.IndexFunc(excuses, func(end string) bool { return strings.HasSuffix(gone, end+"\n") }); i >= 0 {
