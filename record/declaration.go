@@ -82,8 +82,11 @@ func SealDue(m *federation.Manifest, closes time.Time) time.Time {
 	return closes.Add(2 * m.Mixing.Overtime)
 }
 
+// DeclarationLife is how long a replica keeps a declaration that has yet to reach its log. Officials who still mean it send it again.
+const DeclarationLife = 10 * time.Second
+
 // InOvertime says that the declaration's office is still at work.
 func (d *Declaration) InOvertime(m *federation.Manifest) error {
 	return fmt.Errorf("%s has not failed: it is running, and voters who began in time may be served there or beneath it "+
-		"for %v after the closing time. It has as long again to count, once all polls of the district have closed. Nothing was recorded; wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
+		"for %v after the closing time. It has as long again to count, once all polls of the district have closed. Wait for its seal", m.Offices[d.Office].ID, m.Mixing.Overtime)
 }

@@ -8,7 +8,6 @@ import (
 	"referendum/api"
 	"referendum/api/remote"
 	"referendum/internal/officials/failure"
-	"referendum/internal/officials/setup"
 	"referendum/record"
 )
 
@@ -43,17 +42,20 @@ func (c *declareFailedCmd) Run(ctx context.Context) error {
 
 func (c *declareFailedCmd) submit(ctx context.Context, client *remote.Client, d *record.Declaration) error {
 	if err := failure.CheckDue(ctx, client, d, c.Timeout); err != nil {
-		return err
+		return fmt.Errorf("%w. Nothing was sent", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	sending, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	m := client.Manifest()
 	office := &m.Offices[d.Office]
 	parent := m.Offices[office.Parent].ID
-	filling, err := setup.SubmitDeclaration(ctx, m, client, d)
+	filling, err := failure.Submit(sending, m, client, d)
+	if refusal := err; errors.Is(refusal, api.ErrRefused) {
+		if filling, err = failure.Outcome(ctx, m, client, d); err == nil && filling.Empty() {
+			return fmt.Errorf("%s did not record the declaration: %w. Nothing was recorded", parent, refusal)
+		}
+	}
 	switch {
-	case errors.Is(err, api.ErrRefused):
-		return fmt.Errorf("%s did not record the declaration: %w", parent, err)
 	case err != nil:
 		return fmt.Errorf("it is not known whether %s has recorded the declaration, and it is safe to run this again: %w", parent, err)
 	case filling.Seal != nil:

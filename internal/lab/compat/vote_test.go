@@ -19,6 +19,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/officials/failure"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server"
 	"referendum/record"
@@ -166,7 +167,7 @@ func (v *vote) closeAndSeal(referendum int) *record.SignedSeal {
 	d := v.signIsleFailed(referendum, "", "chair", "clerk")
 	for {
 		// The parent refuses until it has seen its own clocks pass the close.
-		if filling, err := setup.SubmitDeclaration(v.ctx, v.m, v.client, d); !errors.Is(err, api.ErrRefused) {
+		if filling, err := failure.Submit(v.ctx, v.m, v.client, d); !errors.Is(err, api.ErrRefused) {
 			must.Get(filling, err)
 			for _, town := range running[:2] {
 				must.Get(v.client.WaitSeal(v.ctx, v.office(town), referendum))

@@ -382,3 +382,40 @@ func TestATownWhoseParentIsInTouchAsksNobodyAboveIt(t *testing.T) {
 		t.Errorf("the towns have sent the district %d reports", passedBy)
 	}
 }
+
+// By then the seal of M would be overdue, so only its own word that it has closed and is waiting can save it.
+func TestWhatAParentHasMissedFailsNoTownThatWaits(t *testing.T) {
+	t.Parallel()
+	const overdue = plannedPaperClose + 2*overtime + time.Second
+	cutFromM := func(v *twoPolls, machines ...*world.Machine) {
+		v.Drop = func(e world.Event) bool {
+			return slices.ContainsFunc(machines, func(m *world.Machine) bool {
+				return e.Machine == m.ID && e.Peer.Office == leaf || e.Peer == m.ID && e.Machine.Office == leaf
+			})
+		}
+	}
+	for name, strike := range map[string]func(v *twoPolls, parent int){
+		"its leader has no route to the town": func(v *twoPolls, parent int) { cutFromM(v, v.Leader(parent)) },
+		"it has no route to the town":         func(v *twoPolls, parent int) { cutFromM(v, v.Offices[parent]...) },
+		"it restarts, and the town's reports are late": func(v *twoPolls, parent int) {
+			passUntil(v.Simulation, overdue-2*time.Second)
+			killOffice(v.Simulation, parent)
+			restartOffices(v.Simulation, parent)
+			v.Drop = func(e world.Event) bool { return e.Message == host.KindEmbargo && e.Machine.Office == leaf }
+		},
+	} {
+		v := newTwoPolls(t, 1, plannedPaperClose)
+		parent := v.Federation.Office("P")
+		passUntil(v.Simulation, heldCloses+4*time.Second)
+		v.must(v.order(v.village, v.extension(v.village, laterPaperClose+time.Minute, true)))
+		strike(v, parent)
+		for passUntil(v.Simulation, overdue); v.Now() < overdue+15*time.Second; v.Pass(time.Second / 4) {
+			for _, m := range v.Offices[parent] {
+				_ = declareAt(v.Simulation, m, leaf) // what counts is the record
+			}
+		}
+		if !v.Slot(leaf, 0).Empty() {
+			t.Errorf("M is recorded as failed by a parent when %s", name)
+		}
+	}
+}

@@ -112,10 +112,35 @@ func (e *Embargo) AllClear(referendum int) []byte {
 	return nil
 }
 
-// Excuses reports whether a child has closed its polls, and has not had an overtime since the all-clear in which to count.
-func (e *Embargo) Excuses(child, referendum int) bool {
+// DelaysSeals reports whether the embargo holds, or has ended so lately that no office has had an overtime in which to count.
+func (e *Embargo) DelaysSeals(referendum int) bool {
+	return e.Holds(referendum) || e.Clock().Before(e.allClears[referendum].came.Add(e.m.Mixing.Overtime))
+}
+
+// HasClosed reports whether a majority of a child's replicas is known to have closed all polls.
+func (e *Embargo) HasClosed(child, referendum int) bool {
 	r := e.find(referendum)
-	return r != nil && e.hasReported(r, child) && (e.Holds(referendum) || e.Clock().Before(e.allClears[referendum].came.Add(e.m.Mixing.Overtime)))
+	return r != nil && e.hasReported(r, child)
+}
+
+// SignedReport returns this replica's word that all polls at or beneath its office have closed, or nil if they have not.
+// It is signed, so any server can carry it to the parent.
+func (e *Embargo) SignedReport(referendum int) []federation.ReplicaSignature {
+	if r := e.find(referendum); r == nil || !r.closed {
+		return nil
+	}
+	return e.Signer.Statement(record.PurposeAllClear, record.AllClearBody(referendum)).Signatures
+}
+
+// TakeReport takes what [Embargo.SignedReport] has returned at a child.
+func (e *Embargo) TakeReport(child, referendum int, report []federation.ReplicaSignature) {
+	r := e.find(referendum)
+	for _, signature := range report {
+		by := federation.ReplicaID{Office: child, Replica: signature.Replica}
+		if r != nil && !r.reports[by] && e.isTrue(signed{referendum, child}, signature) {
+			r.reports[by], e.lookAt = true, 0
+		}
+	}
 }
 
 // Open returns the ids of the children that keep a parent from saying that all polls beneath it have closed.
@@ -169,8 +194,7 @@ func (e *Embargo) hasReported(r *round, child int) bool {
 func (e *Embargo) close(r *round) {
 	r.closed, r.answeredAt = true, e.Host.Now()
 	if r.signs {
-		own := e.Signer.Statement(record.PurposeAllClear, record.AllClearBody(r.referendum))
-		e.keep(signed{r.referendum, e.self.Office}, own.Signatures[0])
+		e.keep(signed{r.referendum, e.self.Office}, e.SignedReport(r.referendum)[0])
 	}
 	e.report(r)
 	if e.office.Municipal() {
@@ -283,11 +307,18 @@ func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 func (e *Embargo) takeSignatures(m message) {
 	of := signed{m.referendum, m.signers}
 	for _, signature := range m.signatures {
-		s := federation.Statement{Office: m.signers, Body: record.AllClearBody(m.referendum), Signatures: []federation.ReplicaSignature{signature}}
-		if e.lacks(of, signature) && record.IsAllClearOf(e.m, m.referendum, s) && e.m.CheckSigned(record.PurposeAllClear, s, nil) == nil {
+		if e.lacks(of, signature) && record.IsAllClearOf(e.m, m.referendum, of.statement(signature)) && e.isTrue(of, signature) {
 			e.keep(of, signature)
 		}
 	}
+}
+
+func (of signed) statement(signatures ...federation.ReplicaSignature) federation.Statement {
+	return federation.Statement{Office: of.office, Body: record.AllClearBody(of.referendum), Signatures: signatures}
+}
+
+func (e *Embargo) isTrue(of signed, signature federation.ReplicaSignature) bool {
+	return e.m.CheckSigned(record.PurposeAllClear, of.statement(signature), nil) == nil
 }
 
 func (e *Embargo) lacks(of signed, signature federation.ReplicaSignature) bool {
@@ -302,8 +333,7 @@ func (e *Embargo) keep(of signed, signature federation.ReplicaSignature) {
 	}
 	e.signatures[of] = append(e.signatures[of], signature)
 	if len(e.signatures[of]) >= e.m.Offices[of.office].Majority() {
-		s := federation.Statement{Office: of.office, Body: record.AllClearBody(of.referendum), Signatures: e.signatures[of]}
-		e.allClears[of.referendum], e.lookAt = allClear{s, e.Clock()}, 0
+		e.allClears[of.referendum], e.lookAt = allClear{of.statement(e.signatures[of]...), e.Clock()}, 0
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/boards"
+	"referendum/internal/node/embargo"
 	"referendum/internal/node/host"
 	"referendum/internal/node/outbox"
 	"referendum/internal/node/proposer"
@@ -52,8 +53,8 @@ type Config struct {
 	Clock func() time.Time
 	// Closed reports whether this office is a town whose log has closed a referendum's last poll.
 	Closed func(referendum int) bool
-	// Excused reports whether a child has no seal only because it has had to wait for other towns' polls.
-	Excused func(child, referendum int) bool
+	// Embargo tells whether a child has no seal only because it has had to wait for other towns' polls.
+	Embargo *embargo.Embargo
 	// Led reports whether this replica follows a leader, or leads a majority.
 	Led func() bool
 	// CheckSeated says whether those who signed an order hold their seats in the applied log.

@@ -25,7 +25,7 @@ const (
 	topicFetch        = 7 // a subject, whose latest announcement is wanted
 
 	topicAtWork  = 8  // a subject, whose office has been declared as failed
-	topicWorking = 9  // the answer, if it has a leader: the subject
+	topicWorking = 9  // the answer, if it has a leader: the subject, and its signed report if its polls have closed
 	topicAsking  = 10 // another office's answer, that it has the question: the subject
 	topicDown    = 13 // a keeper's, if each of the office's replicas has refused it: the subject
 
@@ -67,6 +67,10 @@ func townOf(n record.Announcement) subject { return subject{n.Office, n.Order.Ex
 
 func readSubject(r *wire.Reader) subject { return subject{r.U32(), r.U32()} }
 
+func (l *Ledger) exists(s subject) bool {
+	return l.Manifest.HasOffice(s.office) && l.Manifest.Offices[s.office].Holds(s.referendum)
+}
+
 // send also reaches this replica itself, since a parent may be a holder.
 func (l *Ledger) send(to federation.ReplicaID, message []byte) {
 	if to == l.Self {
@@ -94,7 +98,7 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 		}
 	}
 	withSubject := func(take func(federation.ReplicaID, subject)) {
-		if s := readSubject(r); r.Done() == nil && l.Manifest.HasOffice(s.office) && l.Manifest.Offices[s.office].Holds(s.referendum) {
+		if s := readSubject(r); r.Done() == nil && l.exists(s) {
 			take(from, s)
 		}
 	}
@@ -131,7 +135,9 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	case topicAtWork:
 		withSubject(l.askedIfAtWork)
 	case topicWorking:
-		withSubject(l.takeWorking)
+		if s, report := readSubject(r), federation.ReadSignatures(r); r.Done() == nil && l.exists(s) {
+			l.takeWorking(from, s, report)
+		}
 	case topicAsking:
 		withSubject(l.takeAsking)
 	case topicDown:

@@ -9,7 +9,9 @@ import (
 
 // An office that is still serving voters, mixing or waiting for others looks like one that has failed. So its parent asks it before
 // it acts on a declaration, and an office that has a leader objects. Any one replica's word is enough until [record.SealDue],
-// so a liar gains no more than that time.
+// so a liar gains no more than that time. After it, an objection holds only while the embargo delays seals, and if a majority of
+// the office has closed its polls. Each objection carries its replica's signed report of that, so what a replica of the parent
+// has heard before, or has forgotten, decides nothing.
 //
 // The office's keepers pass on both question and answer, in case it is cut off from its parent. All show a town's latest
 // announcement, in case the parent has missed an extension. The fault may be the parent's own, so it never goes by its own
@@ -29,8 +31,9 @@ func (l *Ledger) AtWork(d *record.Declaration) (atWork, known bool) {
 			l.sendToOffice(office, s.append([]byte{version, topicAtWork}))
 		}
 	}
-	atWork = now < h.atWorkUntil && (!l.isSealDue(s) || l.Excused(s.office, s.referendum))
-	return atWork, atWork || h.isOver(now, l.isSealDue(s))
+	isDue, isDelayed := l.isSealDue(s), l.Embargo.DelaysSeals(s.referendum)
+	atWork = now < h.atWorkUntil && (!isDue || isDelayed && l.Embargo.HasClosed(s.office, s.referendum))
+	return atWork, atWork || h.isOver(now, isDue && !isDelayed)
 }
 
 // askedOf returns the offices that a parent asks in a hearing.
@@ -74,7 +77,7 @@ func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 		l.send(from, s.append([]byte{version, answer}))
 	}
 	if l.Led() && s.office == l.Self.Office {
-		l.send(from, s.append([]byte{version, topicWorking}))
+		l.send(from, objection(s, l.Embargo.SignedReport(s.referendum)))
 	}
 }
 
@@ -105,15 +108,22 @@ func (l *Ledger) takeDown(from federation.ReplicaID, s subject) {
 	}
 }
 
+func objection(s subject, report []federation.ReplicaSignature) []byte {
+	return federation.AppendSignatures(s.append([]byte{version, topicWorking}), report)
+}
+
 // takeWorking passes a child's word on, so that no leader records what another replica has refused.
-func (l *Ledger) takeWorking(from federation.ReplicaID, s subject) {
+func (l *Ledger) takeWorking(from federation.ReplicaID, s subject, report []federation.ReplicaSignature) {
 	parent := l.Manifest.Offices[s.office].Parent
 	isItsOwn := from.Office == s.office && (parent == l.Self.Office || parent >= 0 && l.keeps(l.Self.Office, s))
 	if isItsOwn || parent == l.Self.Office && (from.Office == parent || l.keeps(from.Office, s)) {
 		l.hearing(s).atWorkUntil = l.Host.Now() + hearingTime
+		if parent == l.Self.Office {
+			l.Embargo.TakeReport(s.office, s.referendum, report)
+		}
 	}
 	if isItsOwn {
-		l.sendToOffice(parent, s.append([]byte{version, topicWorking}))
+		l.sendToOffice(parent, objection(s, report))
 	}
 	if h := l.hearings[s]; h != nil && parent == l.Self.Office && isItsOwn && h.doubts[from] > 0 {
 		h.doubts[from] = 0

@@ -23,9 +23,6 @@ const maxProposals = 2
 // kept until their holders came back, it would race with the seal of an office that has come back with them.
 const holdersWait = 3 * time.Second
 
-// declarationLife is how long one is kept in any case. Officials who still mean it send it again.
-const declarationLife = 10 * time.Second
-
 var errAlreadySealed = errors.New("its seal has arrived, so it cannot be recorded as failed")
 
 // A proposal is a checked filling on its way into the log. The replica that
@@ -148,7 +145,7 @@ func (p *Parent) hasLapsed(held *proposal) bool {
 	if !known { // the holders are asked only afterwards
 		held.since = p.host.Now()
 	}
-	return atWork || p.host.Now() >= held.came+declarationLife || p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
+	return atWork || p.host.Now() >= held.came+record.DeclarationLife || p.host.Now() >= held.since+holdersWait && p.MayBeOpen(d) != nil
 }
 
 // hold returns the slot's proposal of f, and sends it off if it is new. It

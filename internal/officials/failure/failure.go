@@ -23,18 +23,13 @@ func CheckDue(ctx context.Context, client *remote.Client, d *record.Declaration,
 	if err == nil {
 		err = checkNotInOvertime(ctx, client, d)
 	}
-	if err != nil && isSettled(ctx, client, d) {
+	if err == nil {
+		return nil
+	}
+	if filling, unread := slotOf(ctx, client.Manifest(), client, d); unread == nil && !filling.Empty() {
 		return nil // it is too late to object, and the official must learn what is on record
 	}
 	return err
-}
-
-func isSettled(ctx context.Context, client *remote.Client, d *record.Declaration) bool {
-	m := client.Manifest()
-	parent := m.Offices[d.Office].Parent
-	slot, _ := m.Offices[parent].Slot(d.Office)
-	fillings, err := client.Fillings(ctx, parent, d.Referendum)
-	return err == nil && !fillings[slot].Empty()
 }
 
 // checkNotExtended asks the office, its holders and those beneath it, in case its parent has not heard of an extension.

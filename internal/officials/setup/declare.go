@@ -2,26 +2,18 @@ package setup
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
-	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/durable"
-	"referendum/internal/base/pause"
 	"referendum/internal/base/plaintext"
 	"referendum/merkle"
 	"referendum/record"
 )
-
-// resubmitEvery is how long a declaration gets to reach its slot before it is
-// sent again. A parent that is changing its leader may lose it.
-const resubmitEvery = 250 * time.Millisecond
 
 // maxSignedFile has room for the orders of a long list of residents.
 const maxSignedFile = 64 << 20
@@ -88,36 +80,4 @@ func TakeSignatures(m *federation.Manifest, file []byte, documents ...*record.Do
 		}
 	}
 	return nil
-}
-
-// A Parent is the office above the one that failed. A remote.Client is one.
-type Parent interface {
-	Declare(ctx context.Context, parent int, declaration []byte) error
-	Fillings(ctx context.Context, parent, referendum int) ([]record.Filling, error)
-}
-
-// SubmitDeclaration hands a complete declaration to the parent office until the
-// child's slot is full, and returns what filled it. That may be the child's own
-// seal, or an earlier declaration: whichever came first stays.
-func SubmitDeclaration(ctx context.Context, m *federation.Manifest, to Parent, d *record.Declaration) (record.Filling, error) {
-	parent := m.Offices[d.Office].Parent
-	slot, _ := m.Offices[parent].Slot(d.Office)
-	var refused, waiting error
-	for {
-		fillings, err := to.Fillings(ctx, parent, d.Referendum)
-		switch {
-		case err != nil:
-			return record.Filling{}, errors.Join(waiting, err)
-		case !fillings[slot].Empty():
-			return fillings[slot], nil
-		case refused != nil: // and not because the slot had just filled
-			return record.Filling{}, refused
-		}
-		if refused = to.Declare(ctx, parent, d.Encode()); errors.Is(refused, api.ErrNotReady) {
-			refused, waiting = nil, refused // its replicas have yet to agree on the time, or to hear from the holders
-		}
-		if err := pause.For(ctx, resubmitEvery); err != nil {
-			return record.Filling{}, errors.Join(waiting, err)
-		}
-	}
 }

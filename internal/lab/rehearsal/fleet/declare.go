@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"referendum/internal/lab/rehearsal/plan"
-	"referendum/internal/officials/setup"
+	"referendum/internal/officials/failure"
 	"referendum/record"
 )
 
@@ -50,7 +50,7 @@ func (f *Fleet) signDeclaration(referendum, office int) (*record.Declaration, er
 func (f *Fleet) handIn(ctx context.Context, d *record.Declaration) {
 	const pause = 0.25 // seconds
 	for {
-		_, err := setup.SubmitDeclaration(ctx, f.Manifest, f.client, d)
+		_, err := failure.Submit(ctx, f.Manifest, f.client, d)
 		if err == nil || !f.Clock.Await(ctx.Done(), f.Clock.Now()+pause) {
 			return
 		}
