@@ -3,8 +3,11 @@ package canvass
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"referendum/federation"
 	"referendum/internal/base/spreadsheet"
@@ -26,14 +29,26 @@ var finishedWords = []string{
 	"wahr", "ja", "ausgezählt", "ausgezaehlt", "definitiv", "vrai", "oui", "dépouillé", "définitif", "vero", "sì", "si", "scrutinato", "definitivo", //nolint:misspell // Italian
 }
 
-// readProgress reports whether a row's sheet says that its count is finished. If the sheet has
-// a column for that, any other word is an error, since no list can have all the words for "not yet".
+// notOfAHeading matches the joints in a heading, and what programs add to one that a sheet has twice, as in "status (2)" or "status_y".
+var notOfAHeading = regexp.MustCompile(`(?i)[_.][xy]$|\PL`)
+
+func isProgressHeading(heading string) bool {
+	heading = notOfAHeading.ReplaceAllString(norm.NFC.String(heading), "")
+	return slices.ContainsFunc(progressHeadings, func(known string) bool { return strings.EqualFold(strings.ReplaceAll(known, "_", ""), heading) })
+}
+
+// readProgress reports whether a row's sheet says that its count is finished. Every column that is headed
+// so must say it. Any other word is an error, since no list can have all the words for "not yet".
 func readProgress(q *federation.Referendum, line residents.Line, received uint64) (finished bool, _ error) {
-	for _, heading := range progressHeadings {
-		cell, found := line.Under(heading)
-		if !found || slices.ContainsFunc(q.Options, func(option string) bool { return strings.EqualFold(option, heading) }) {
+	for place, heading := range line.Headings() {
+		isOption := slices.ContainsFunc(q.Options, func(option string) bool { return strings.EqualFold(option, heading) })
+		if isOption || !isProgressHeading(heading) {
 			continue
 		}
+		if err := line.CheckHeading(heading); err != nil {
+			return false, err
+		}
+		cell := line.All()[place]
 		word := strings.ToLower(spreadsheet.Plain(cell))
 		ballots, err := ParseBallots(word) // such a column may also give how many are counted
 		if allCounted := err == nil && ballots == received && ballots > 0; !allCounted && !slices.Contains(finishedWords, word) {
