@@ -14,12 +14,13 @@ func TestSeveralOptionsNeedAStatedRule(t *testing.T) {
 		`write rule = "plurality"`:       {},
 		"so it must state its rule":      {Proposal: "Harbour", Blank: []string{}},
 		"unclear whether all":            {Proposal: "Harbour", Rule: "majority"},
-		"no majority and no proposal":    {Proposal: "Harbour", Rule: "plurality"},
-		"takes no majority":              {Majority: "at least 60%", Rule: "plurality"},
-		"areas count only":               {Areas: map[string]int{"M0": 1}, Rule: "plurality"},
+		"no majority and no proposal":    {Proposal: "Harbour", Blank: []string{}, Rule: "plurality"},
+		"takes no majority":              {Majority: "at least 60%", Blank: []string{}, Rule: "plurality"},
+		"each of \"Harbour\"":            {Rule: "plurality"},
+		"areas count only":               {Areas: map[string]int{"M0": 1}, Blank: []string{}, Rule: "plurality"},
 		"<nil> more than half":           {Proposal: "Harbour", Blank: []string{}, Rule: "majority"},
-		"<nil> more ballots than any":    {Rule: "plurality"},
-		"other option, and a turnout of": {Rule: "plurality", Quorum: "at least 40%"},
+		"<nil> more ballots than any":    {Blank: []string{}, Rule: "plurality"},
+		"other option, and a turnout of": {Blank: []string{}, Rule: "plurality", Quorum: "at least 40%"},
 	} {
 		question := plannedReferendum{plannedRule: p}
 		question.Options = []string{"Harbour", "Hill", "Centre"}

@@ -104,6 +104,9 @@ func (p plannedReferendum) sides() (rule federation.Rule, err error) {
 	slices.Sort(rule.Blank)
 	several := len(p.Options)-len(rule.Blank) > 2
 	switch {
+	case p.Rule == plurality && p.Blank == nil:
+		return rule, fmt.Errorf(`it is unclear whether each of %s can win. List the options that count toward turnout only, `+
+			`as in blank = ["abstain"], or write blank = [] if there are none`, quoted(p.Options))
 	case p.Rule == plurality:
 		rule.Proposal = federation.Plurality
 		return rule, nil
@@ -124,7 +127,7 @@ func (p plannedReferendum) sides() (rule federation.Rule, err error) {
 	return rule, nil
 }
 
-const orPlurality = `If the option with the most ballots is to win, write rule = "plurality" and no proposal`
+const orPlurality = `If the option with the most ballots is to win, write rule = "plurality", its blank options, and no proposal`
 
 func (p plannedReferendum) checkOneAgainst(rule federation.Rule) error {
 	var against []string
