@@ -11,14 +11,36 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
+	"strings"
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
 )
 
+// proxyParts splits a proxy's address into its scheme, its login and the rest.
+var proxyParts = regexp.MustCompile(`(?s)^(\w+://)?(?:(.*)@)?(.*)$`)
+
 // ProxyFor returns the proxy that HTTPS_PROXY and NO_PROXY choose for an address, or nil if it is to be dialled directly.
+// The login never meets the parser of addresses, which would take a backslash or # for its end, and leave the password in the path.
 func ProxyFor(address string) (*url.URL, error) {
-	return httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: address})
+	config := httpproxy.FromEnvironment()
+	parts := proxyParts.FindStringSubmatch(config.HTTPSProxy)
+	config.HTTPSProxy = parts[1] + parts[3]
+	via, err := config.ProxyFunc()(&url.URL{Scheme: "https", Host: address})
+	if login := parts[2]; via != nil && login != "" {
+		name, password, _ := strings.Cut(login, ":")
+		via.User = url.UserPassword(unescaped(name), unescaped(password))
+	}
+	return via, err
+}
+
+// unescaped reads escapes such as %40. A text with a percent sign that begins none stays as it was typed.
+func unescaped(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
 }
 
 // usual returns the dialer of every command: it finds names by itself, and goes through the proxy that the environment names.
@@ -37,7 +59,7 @@ func (dial DialFunc) through(choose func(address string) (*url.URL, error)) Dial
 		}
 		conn, err := dial.tunnel(ctx, via, address)
 		if err != nil {
-			return nil, proxyError{fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Redacted(), err)}
+			return nil, proxyError{fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Host, err)}
 		}
 		return conn, nil
 	}

@@ -127,3 +127,25 @@ func TestAProxyThatIsDownIsNoPeerThatHangsUp(t *testing.T) {
 		t.Errorf("the peer is taken to have hung up: %v", err)
 	}
 }
+
+func TestAProxysLoginIsUsedAsTypedAndNeverShown(t *testing.T) {
+	closed := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	must.Do(closed.Close())
+	for typed, want := range map[string]*url.Userinfo{
+		`http://TOWN\desk:Winter`:   url.UserPassword(`TOWN\desk`, "Winter"),
+		`desk:Winter#^é/?`:          url.UserPassword("desk", "Winter#^é/?"),
+		`socks5://desk:Winter@100%`: url.UserPassword("desk", "Winter@100%"),
+		`https://a%5Cb:Winter%40`:   url.UserPassword(`a\b`, "Winter@"),
+		`http://Winter`:             url.UserPassword("Winter", ""),
+	} {
+		t.Setenv("NO_PROXY", "elsewhere.invalid")
+		t.Setenv("HTTPS_PROXY", typed+"@"+closed.Addr().String())
+		if via := must.Get(ProxyFor("north.invalid:7100")); via == nil || via.Host != closed.Addr().String() || *via.User != *want {
+			t.Fatalf("%s is read as %v", typed, via)
+		}
+		_, err := DialFunc(new(net.Dialer).DialContext).through(ProxyFor)(t.Context(), "tcp", "north.invalid:7100")
+		if err == nil || strings.Contains(err.Error(), "Winter") {
+			t.Errorf("with %s the error is: %v", typed, err)
+		}
+	}
+}
