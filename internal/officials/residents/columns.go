@@ -37,6 +37,9 @@ func (l Line) CheckHeading(heading string) error {
 
 var joints = []string{"_", " ", "-", ""}
 
+// Headings returns those of the table, in the order of [Line.All].
+func (l Line) Headings() []string { return l.header }
+
 // All returns every cell of the row.
 func (l Line) All() []string { return l.all }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -185,6 +186,9 @@ func (t *table) kindOf(r row) (_ rowKind, problem string) {
 // needed is the number of cells up to the last column that is read, and at least two.
 func (t *table) needed() int { return max(1, slices.Max(slices.Concat(t.columns[:]...))) + 1 }
 
+// noHeading matches a word that has a digit, or is very long. It is seldom a heading, and may be a key or a resident's code.
+var noHeading = regexp.MustCompile(`[^\s,;]*(\d|[^\s,;]{25})[^\s,;]*`)
+
 func (t *table) noHeader(first string) error {
 	if first == "" {
 		return errors.New("the file is empty")
@@ -197,7 +201,7 @@ func (t *table) noHeader(first string) error {
 	}
 	return fmt.Errorf("%w %q; the first is %.200q. "+
 		"Name the list's own headings with --id-column, --name-column, --office-column and --class-column; "+
-		"if it has no column of offices, give --office", errNoHeader, wanted, first)
+		"if it has no column of offices, give --office", errNoHeader, wanted, noHeading.ReplaceAllString(first, "…"))
 }
 
 // trimRow drops the spaces around each cell, and the empty cells at the end. It

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 
 	"referendum/federation"
@@ -58,6 +59,11 @@ func takeSignatures(m *federation.Manifest, documents []*record.Document, file s
 // ErrSaysOtherwise means that the first official has signed something else than the second has stated.
 var ErrSaysOtherwise = errors.New("it declares something else than this command does")
 
+var (
+	errNoDocuments = errors.New("it is no file of signed orders or declarations, such as the first official's command writes. A key is given with --key")
+	documentHead   = regexp.MustCompile(`^referendum [a-z-]+ v\d+\nmanifest `)
+)
+
 // TakeSignatures gives some documents the signatures in the content of a file that [SignDocuments] has written.
 func TakeSignatures(m *federation.Manifest, file []byte, documents ...*record.Document) error {
 	text, err := plaintext.ToUTF8(file)
@@ -72,7 +78,9 @@ func TakeSignatures(m *federation.Manifest, file []byte, documents ...*record.Do
 	}
 	for _, d := range documents {
 		one, found := signed[d.Hash()]
-		if !found {
+		if !found && !documentHead.MatchString(body) {
+			return errNoDocuments // and it may be a key or a list of codes, so nothing of it is shown
+		} else if !found {
 			return fmt.Errorf("%w: %.2000q", ErrSaysOtherwise, body)
 		}
 		if err := d.TakeSignatures(m, []byte(one)); err != nil {

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"referendum/federation/federationtest"
@@ -29,5 +30,15 @@ func TestTwoOfficialsSignAtDifferentMachines(t *testing.T) {
 	wantError(t, err, `reason Flooded`)
 	if !must.Get(sign("Flooded", officials[0])) {
 		t.Error("two officials were not enough")
+	}
+}
+
+func TestAFileOfSecretsInPlaceOfSignaturesIsNotShown(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(1, 1))
+	for _, file := range []string{secretKeyLabel + "hush\n", "id,name,code\n1,Ann,hush\n"} {
+		d := must.Get(record.NewDeclaration(f.Manifest, 0, 1, "Flooded"))
+		if err := TakeSignatures(f.Manifest, []byte(file), &d.Document); err == nil || strings.Contains(err.Error(), "hush") {
+			t.Errorf("got %v", err)
+		}
 	}
 }
