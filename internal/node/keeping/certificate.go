@@ -28,7 +28,7 @@ type Certificate struct {
 	Acks        []SignedAck // each for the head or a later entry of its term; there are none in a strict certificate
 	Waiver      Waiver      // likewise, if the reports are not weighty
 
-	Reports []KeeperReport // likewise. A light certificate has them too, if [Judge.ChecksKeepers]
+	Reports []KeeperReport // likewise
 }
 
 // SignCounted gives a leader's word that enough keepers hold a head which every replica has synced.
@@ -62,8 +62,10 @@ func ReadCertificate(in *wire.Reader) Certificate {
 	c := Certificate{Head: chain.ReadHead(in)}
 	in.Fill(c.Word[:])
 	c.Incarnation, c.Acks, c.Reports = in.U64(), wire.ReadList(in, federation.MaxReplicas, readAck), readReports(in)
-	if last := len(c.Acks) - 1; last > 0 && unpackWaiver(c.Acks[last]).Offices != 0 {
-		c.Acks, c.Waiver = c.Acks[:last], unpackWaiver(c.Acks[last])
+	if last := len(c.Acks) - 1; last > 0 {
+		if w := unpackWaiver(c.Acks[last]); w.Offices != 0 || w.isBlanket() {
+			c.Acks, c.Waiver = c.Acks[:last], w
+		}
 	}
 	return c
 }
@@ -105,7 +107,7 @@ func (j Judge) checkLight(log Log, c Certificate, agreed smallset.Set) error {
 	if agreed.Len() < j.replicas() {
 		return fmt.Errorf("a certificate lacks a replica: %w", ErrUnproven)
 	}
-	if !j.ChecksKeepers() {
+	if j.mayLackReports(c.Waiver, c.Head.Term, leader) {
 		return nil
 	}
 	if at := log.Head(c.Waiver.Index); c.Waiver.Offices != 0 && (!c.isCoveredBy(at) || !j.IsWaiver(c.Waiver, at, leader)) {

@@ -77,14 +77,14 @@ type Judge struct {
 	Checker
 	Panel Panel
 
-	judgesEarlierRelease bool // the entry at hand is from before [Judge.FirstTerm]
+	judgesEntry bool // the proof at hand is part of a log, so an earlier release may have written it
 }
 
 func (j Judge) replicas() int { return len(j.Manifest.Offices[j.Office].Replicas) }
 
 // CheckEntry returns an error unless an entry of some term may follow a log.
 func (j Judge) CheckEntry(log Log, term uint64, data []byte) error {
-	j.judgesEarlierRelease = term < j.FirstTerm()
+	j.judgesEntry = true
 	beginsTerm, hasNoProof := term != log.End.Term, len(data) == 0 || isList(data) && len(data) == listSize
 	switch {
 	case term < log.End.Term:

@@ -1,11 +1,13 @@
 package keeping
 
 import (
+	"slices"
 	"testing"
 
 	"referendum/federation/federationtest"
 	"referendum/internal/node/chain"
 	"referendum/sig"
+	"referendum/wire"
 )
 
 var (
@@ -129,31 +131,45 @@ func TestTermsOfALogNeverGoBack(t *testing.T) {
 	}
 }
 
-// Releases 0.9.0 and 0.10.0 wrote unanimous mandates and light certificates without reports.
-func TestProofWithoutReportsIsBelievedOnlyInAnEarlierReleasesEntry(t *testing.T) {
-	for version, takesOld := range map[int]bool{5: true, 6: false} {
-		spec := federationtest.Flat(40, 40, 40)
-		spec.Version = version
+// Each case is a unanimous mandate and a list's light certificate that have no reports, as some earlier release stored them.
+func TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt(t *testing.T) {
+	const nobodySigns, leader, follower = -1, 0, 1
+	for _, c := range []struct {
+		version, keepers, waivedBy int
+		want                       bool
+	}{
+		{5, 3, nobodySigns, true},
+		{6, 3, nobodySigns, false},
+		{6, 3, leader, false},
+		{6, 3, follower, true},
+		{6, 6, follower, true},
+		{7, 3, follower, false},
+	} {
+		spec := federationtest.Flat(slices.Repeat([]int{40}, c.keepers)...)
+		spec.Version = c.version
 		f := federationtest.New(spec)
-		j := Judge{Checker: Checker{Manifest: f.Manifest}, Panel: Panel{0o7, 0o70, 0o700}}
-		for term, want := range map[uint64]bool{3: takesOld, 3 + j.FirstTerm(): false} {
-			var m Mandate
-			for replica := range 3 {
-				m.Votes = append(m.Votes, SignVote(f.Signer(0, replica), term, 0, chain.Head{}, chain.Head{}))
-			}
-			if err := j.CheckEntry(nineEntries, term, m.Entry()); (err == nil) != want {
-				t.Errorf("under manifest %d, a mandate of term %d: %v", version, term, err)
-			}
-		}
-		c := Certificate{Head: headAt(2, 9), Word: SignCounted(f.Signer(0, 0), headAt(2, 9))}
+		j := Judge{Checker: Checker{Manifest: f.Manifest}, Panel: Panel{0o7, 0o70, 0o700, 0o7000, 0o70000, 0o700000}[:c.keepers]}
+		var m Mandate
+		light := Certificate{Head: headAt(2, 9), Word: SignCounted(f.Signer(0, leader), headAt(2, 9))}
 		for replica := range 3 {
-			c.Acks = append(c.Acks, SignAck(f.Signer(0, replica), c.Head, 0))
+			m.Votes = append(m.Votes, SignVote(f.Signer(0, replica), 3, leader, chain.Head{}, chain.Head{}))
+			light.Acks = append(light.Acks, SignAck(f.Signer(0, replica), light.Head, 0))
 		}
-		if err := j.CheckEntry(nineEntries, 2, nobody.Entry(c)); (err == nil) != takesOld {
-			t.Errorf("under manifest %d, a list: %v", version, err)
+		mandate := m.Entry()
+		if c.waivedBy != nobodySigns {
+			blanket := func(term uint64) SignedAck {
+				return SignedAck{Replica: c.waivedBy, Signature: f.Signer(0, c.waivedBy).Sign(purposeWaiver, wire.AppendU64(nil, term))}
+			}
+			mandate, light.Acks = appendAck(mandate, blanket(3)), append(light.Acks, blanket(2))
 		}
-		if j.CheckCertificate(nineEntries, c, 0) == nil {
-			t.Errorf("under manifest %d, a follower would apply an entry that no keeper has", version)
+		if err := j.CheckEntry(nineEntries, 3, mandate); (err == nil) != c.want {
+			t.Errorf("%+v, a mandate: %v", c, err)
+		}
+		if err := j.CheckEntry(nineEntries, 2, nobody.Entry(light)); (err == nil) != c.want {
+			t.Errorf("%+v, a list: %v", c, err)
+		}
+		if j.CheckCertificate(nineEntries, ReadCertificate(wire.NewReader(light.Append(nil))), 0) == nil {
+			t.Errorf("%+v: a follower would apply an entry that no keeper has", c)
 		}
 	}
 }

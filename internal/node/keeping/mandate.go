@@ -107,7 +107,7 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 		return j.Panel.isWeighty(list, holders) && (!isUnanimous || !j.Panel.certifiesBy(list, ^holders, m.Waiver.Offices))
 	}
 	switch {
-	case j.ChecksKeepers() && leavesQuorum(m.Reports, log, term, isMissed):
+	case !j.mayLackReports(m.Waiver, term, m.Leader) && leavesQuorum(m.Reports, log, term, isMissed):
 		// An entry may have counted that the honest voters have lost with their disks.
 		return false
 	case isUnanimous:

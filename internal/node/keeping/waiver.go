@@ -16,22 +16,22 @@ import (
 const purposeWaiver sig.Purpose = "order held"
 
 // ChecksKeepers reports whether every certificate and mandate of an office needs reports.
-//
 // An office with two or four keepers goes on with either half of those, so no reports would help it.
-// journal/liar-beside-an-old-disk.md shows why. A vote from before there were proofs takes no more voters.
-func (j Judge) ChecksKeepers() bool {
-	return !j.judgesEarlierRelease && j.Manifest.Version >= provenVersion && len(j.Panel) != 2 && len(j.Panel) != 4
-}
+func (j Judge) ChecksKeepers() bool { return len(j.Panel) != 2 && len(j.Panel) != 4 }
 
-// FirstTerm returns the lowest term in which a replica may vote or acknowledge an entry.
-//
-// In a vote that an earlier release began, the log has proofs without reports. They are believed only for earlier terms than
-// this, which is beyond any that such a release accepts. So a liar cannot get the signatures for a new proof of that kind.
-func (j Judge) FirstTerm() uint64 {
-	if j.ChecksKeepers() && j.Manifest.Version < federation.LineageVersion {
-		return 1 << 52
+// mayLackReports reports whether an entry's proof may be one that release 0.11.0 or an earlier one stored without the keepers' reports.
+// Those left them out under manifest 5, with two or four keepers, and beside a blanket waiver. A replica must still be able to copy such a log.
+func (j Judge) mayLackReports(w Waiver, term uint64, leader int) bool {
+	switch {
+	case !j.ChecksKeepers():
+		return true
+	case !j.judgesEntry || j.Manifest.Version >= federation.SteadyVersion:
+		return false
+	case j.Manifest.Version < federation.LineageVersion:
+		return true
+	default:
+		return w.isBlanket() && w.Replica != leader && j.checkReplica(purposeWaiver, w.Replica, wire.AppendU64(nil, term), w.Signature) == nil
 	}
-	return 0
 }
 
 // A Waiver is the signed word of a replica that has the officials' order. It names the keeper offices that the order gives up,
@@ -41,6 +41,9 @@ type Waiver struct {
 	SignedAck
 	Offices smallset.Set
 }
+
+// isBlanket reports whether the waiver is of release 0.11.0, which signed only a term and named no office.
+func (w Waiver) isBlanket() bool { return w.Offices == 0 && w.Index == 0 && w != Waiver{} }
 
 func (w Waiver) body(at chain.Head) []byte { return wire.AppendU8(at.Append(nil), int(w.Offices)) }
 

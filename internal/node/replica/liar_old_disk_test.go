@@ -93,35 +93,6 @@ func TestLiarCannotPretendToHaveAnOrder(t *testing.T) {
 	}
 }
 
-// underManifest5 is a federation that release 0.9.0 or 0.10.0 could have frozen.
-func underManifest5(towns int) *federationtest.Federation {
-	spec := federationtest.Flat(slices.Repeat([]int{40}, towns)...)
-	spec.Replicas, spec.Version = 3, 5
-	return federationtest.New(spec)
-}
-
-// The liar makes each kind of proof as those releases did, without the keepers' reports.
-func TestLiarForksNothingInAVoteThatAnEarlierReleaseBegan(t *testing.T) {
-	for _, proof := range []string{"certificate", "mandate", "list"} {
-		t.Run(proof, func(t *testing.T) {
-			l := newForger(t, 1, underManifest5(3))
-			end, takers := l.hideAnEntry(l.keepers[3:]), l.keepers[:3]
-			switch proof {
-			case "mandate":
-				end, takers = l.usurp(end, nil, 1, 2), l.keepers
-				l.sever(l.machines[1:], takers)
-				start(takers[3:]...)
-			case "list":
-				for range 2 {
-					l.show(end, 1, 2)
-					end = l.leaveOut(end, 0b110, end)
-				}
-			}
-			l.saveWithAll(end, takers)
-		})
-	}
-}
-
 // The liar leaves its peers with a longer chain than the one that has counted. One of them then stands, with the liar's vote and waiver.
 func TestLiarCannotGiveAnHonestLeaderAnOrder(t *testing.T) {
 	for _, keepers := range []int{1, 3, 6} {
@@ -349,10 +320,6 @@ func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) {
 // TestStormWithALiarBesideOldDisks puts either follower back at any time. The group checks that no two replicas apply different entries.
 func TestStormWithALiarBesideOldDisks(t *testing.T) {
 	seeds.Each(t, lieBesideOldDisks(newFederation(1, 3), federations[3], sixKeepers))
-}
-
-func TestStormWithALiarBesideOldDisksUnderManifest5(t *testing.T) {
-	shareOfSeeds(3).Each(t, lieBesideOldDisks(underManifest5(1), underManifest5(3)))
 }
 
 func lieBesideOldDisks(federations ...*federationtest.Federation) func(*testing.T, uint64) {

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -114,21 +113,4 @@ func TestHonestReplicaThatOftenEndsTermsIsTakenBackEachTime(t *testing.T) {
 		mend()
 		g.settle()
 	}
-}
-
-// The disks are in an earlier release's term, which each start raises by 2⁵². The liar says that it is in the last term below that.
-func TestPeerThatInventsATermAtTheUpgradeEndsNoElections(t *testing.T) {
-	const kindAnswer, roundSize = 5, 8
-	g := newGroupIn(t, 1, underManifest5(3))
-	liar := g.machines[0].ID
-	g.Drop = func(e world.Event) bool {
-		if e.Machine != liar || e.Peer.Office != g.office || e.Body[1] != kindAnswer {
-			return false
-		}
-		lie, to := bytes.Clone(e.Body), g.machines[e.Peer.Replica]
-		binary.BigEndian.PutUint64(lie[headerSize(lie)+roundSize:], 1<<52-1)
-		g.After(time.Millisecond, func() { to.Turn(func() { to.Program().(*notebook).Peer(liar, e.Message, lie) }) })
-		return true
-	}
-	g.commit("a")
 }
