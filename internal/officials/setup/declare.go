@@ -61,7 +61,7 @@ var ErrSaysOtherwise = errors.New("it declares something else than this command 
 
 var (
 	errNoDocuments = errors.New("it is no file of signed orders or declarations, such as the first official's command writes. A key is given with --key")
-	documentHead   = regexp.MustCompile(`^referendum [a-z-]+ v\d+\nmanifest `)
+	documentHead   = regexp.MustCompile(`^referendum [a-z -]+ v\d+\nmanifest `)
 )
 
 // TakeSignatures gives some documents the signatures in the content of a file that [SignDocuments] has written.
