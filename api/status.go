@@ -37,6 +37,8 @@ type Status struct {
 	Term    uint64    `json:"term"`
 	Applied uint64    `json:"applied"` // index of the last log entry applied
 	Clock   time.Time `json:"clock"`   // this replica's own wall clock
+	// Time is the office's, by which its polls close. It is the replica's own until that has been agreed.
+	Time time.Time `json:"time,omitzero"`
 
 	Occasion uint64 `json:"occasion,omitempty,string"` // what an order to leave out a keeper must name
 

@@ -82,7 +82,7 @@ func (c *Client) Registered(ctx context.Context, office, referendum int) (record
 		default:
 			return record.Register{
 				Paper: *said.OnPaper, ByTown: said.OnPaperByTown, Tokens: said.TokensIssued,
-				Withdrawn: said.PaperWithdrawn, Unfinished: status.Clock.Before(said.PaperCloses),
+				Withdrawn: said.PaperWithdrawn, Unfinished: status.Time.Before(said.PaperCloses),
 			}, nil
 		}
 	}, func(a, b record.Register) bool {

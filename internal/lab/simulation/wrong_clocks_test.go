@@ -128,6 +128,37 @@ func TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet(t *testing.T) {
 	}
 }
 
+func TestATownThatStartsWithSlowClocksGoesByItsSixKeepers(t *testing.T) {
+	t.Parallel()
+	const opens, closes = 20 * sec, 90 * sec
+	s := townWithKeepers(t, 6, hours{opens, closes})
+	stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, day)
+	failOffice(s, "kill", 4*sec, 6*sec)
+	inTime := slices.Clone(addHonest(s, 40, opens+sec, opens+2*sec))
+	late := addHonest(s, 40, closes+2*sec, closes+3*sec)
+	if s.Pass(closes + 10*sec); s.Seal(leaf, 0) == nil {
+		t.Error("the town has not sealed")
+	}
+	expectSaved(t, s, inTime)
+	for _, v := range late {
+		expectRefusal(t, v, 0, protocol.Closed)
+	}
+}
+
+func TestAStatusGivesTheOfficesTimeBesideTheMachinesClock(t *testing.T) {
+	t.Parallel()
+	s := townWithKeepers(t, 2, hours{0, time.Minute})
+	stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, day)
+	s.Pass(10 * sec)
+	each(s.Offices[leaf], func(m *world.Machine) {
+		m.Turn(func() {
+			if status := simulation.NodeOn(m).Status(); status.Time.Sub(s.Wall()).Abs() > sec || (status.Time.Sub(status.Clock)-time.Hour).Abs() > sec {
+				t.Errorf("at %v a replica gives the time %v and the clock %v", s.Wall(), status.Time, status.Clock)
+			}
+		})
+	})
+}
+
 func TestWrongClocksOfAParentRecordNoTownAsFailed(t *testing.T) {
 	t.Parallel()
 	s := newHeldVote(t)

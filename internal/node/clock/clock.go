@@ -61,8 +61,9 @@ type Verdict struct {
 // Decide returns the time with the most votes. Of two with as many it takes the earlier, since a
 // late close costs time and an early one costs votes. The office's own time wins among those that agree with it.
 //
-// No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect an earlier one.
-// Keepers may hold the time back and never take it forward, so not even all of them together can close an office whose own clocks are right.
+// No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect another.
+// Keepers may always hold the time back. They take it forward only at a start, when the office has nothing but its own clocks
+// to go by, and only if [overruling] of them agree. So not even all of them together can close an office that is running.
 func (p Poll) Decide() Verdict {
 	if p.Gap {
 		return p.decideAfterGap()
@@ -79,6 +80,11 @@ func (p Poll) Decide() Verdict {
 	for _, t := range candidates {
 		if isEarlier(t, best) {
 			rivals = max(rivals, p.votesFor(t))
+		}
+	}
+	for _, k := range p.Keepers {
+		if isEarlier(best, k.Earliest) && p.overrules(k, p.Awaited) {
+			rivals = max(rivals, p.votesFor(k.Earliest))
 		}
 	}
 	switch isSettled := most > rivals+p.Awaited; {
@@ -116,11 +122,21 @@ func (p Poll) candidates() (times []time.Time) {
 		times = append(times, p.Running.Latest)
 	}
 	for _, k := range p.Keepers {
-		if !p.Firm && k.Earliest.Before(p.Own) || p.Firm && !k.Old && k.Earliest.Before(p.Running.Latest) {
+		holdsBack := !p.Firm && k.Earliest.Before(p.Own) || p.Firm && !k.Old && k.Earliest.Before(p.Running.Latest)
+		if holdsBack || p.overrules(k, 0) {
 			times = append(times, k.Earliest)
 		}
 	}
 	return times
+}
+
+// overruling is how many keeper offices can take the time forward. That is a majority of the six that an
+// office has at most. Fewer could be one operator's and a neighbour's, and an early close cannot be undone.
+const overruling = 4
+
+// overrules reports whether a keeper's time can win although it is later than the office's own, if some more keepers agree with it.
+func (p Poll) overrules(k Keeper, more int) bool {
+	return !p.Firm && p.keepersFor(k.Earliest)+more >= overruling
 }
 
 func (p Poll) isRunning(t time.Time) bool { return !p.Running.Latest.IsZero() && p.Running.agrees(t) }

@@ -57,7 +57,7 @@ type Published struct {
 func (o *Office) status() api.Status {
 	o.Lock()
 	defer o.Unlock()
-	return api.Status{Ready: true, Clock: time.Now(), Referenda: o.Standing, Applied: o.Applied}
+	return api.Status{Ready: true, Clock: time.Now(), Time: time.Now(), Referenda: o.Standing, Applied: o.Applied}
 }
 
 // OnSeal implements public.Source.
