@@ -57,7 +57,7 @@ It crossed four upsets (a failover, a restart, a pause of all replicas and one o
 | Two fast offices and a pause | A pause threw the running time away, although it is still right after one | One poll is held as after a pause and one as after a leap, and the earlier time wins |
 | The town and one of three keepers fast, and a restart | The first answer made the time firm, which then outvoted the other two | A time does not win while the keepers that are awaited could elect an earlier one |
 
-Two cases were left. In both a town with two keepers restarts while two of the three offices are fast. If the town is one of them, nothing that it can reach outvotes them. If they are the two keepers, the town closed for good, where 0.10.0 stayed open. We first accepted that, because such a town hears just what a town with slow clocks and right keepers hears, which takes one fault and not two. But that weighed how likely the two faults are, and not their harm. An early close loses votes and cannot be undone. A late one admits latecomers who have seen no count, and ends when the clocks are set. So **keepers may now hold the time back, and never take it forward.** A town that restarts with slow clocks is late, as it was in 0.10.0. Since then, [four keepers can overrule a start](bugs/slow-clocks-at-a-start.md).
+Two cases were left. In both a town with two keepers restarts while two of the three offices are fast. If the town is one of them, nothing that it can reach outvotes them. If they are the two keepers, the town closed for good, where 0.10.0 stayed open. We first accepted that, because such a town hears just what a town with slow clocks and right keepers hears, which takes one fault and not two. But that weighed how likely the two faults are, and not their harm. An early close loses votes and cannot be undone. A late one admits latecomers who have seen no count, and ends when the clocks are set. So **keepers may now hold the time back, and never take it forward.** A town that restarts with slow clocks is late, as it was in 0.10.0. Since then, [most of the keepers can overrule a start](bugs/slow-clocks-at-a-start.md).
 
 We then took out each older rule in `replica/clock.go` in turn, to see which the vote had made needless.
 

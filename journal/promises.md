@@ -167,3 +167,9 @@ So the two ballots were never held together, neither was mixed, and she counts o
 | A cancellation as `died` leaves the held ballot in the pool | 20 | Three fail: one for a resident who counts twice, and two for their seals | The same, and seed 102 |
 
 Neither checker compares the held ballots of a letter once it knows of a reinstatement. A second one there is caught only when it is saved or sealed, as in the last row.
+
+## Tests that were replaced after 0.11.0
+
+| Test | Why it was wrong | What replaces it | Checked |
+| --- | --- | --- | --- |
+| `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Not yet |

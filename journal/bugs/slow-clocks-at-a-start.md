@@ -6,15 +6,16 @@
 
 **Cause.** Keepers could [never take the time forward](../office-time.md), since a town with slow clocks hears just what a right one hears from fast keepers. And `return` went by the machine's clock in the status.
 
-**Fix.** At a start, when an office has only its own clocks to go by, four keeper offices that agree overrule it, and it waits up to 3 s for those that could still do so. The status has the office's `time`, and `return` goes by that.
+**Fix.** At a start, when an office has only its own clocks to go by, most of its keeper offices overrule it if they agree and are at least three, and it waits up to 3 s for those that could still do so. The status has the office's `time`, and `return` goes by that.
 
 | Option | What decided |
 | --- | --- |
 | Any majority of the keepers | With two or three keepers, two wrong offices would close a right town for good. `TestFastClocksOfSomeOfficesCloseNoTownThatIsUpset` forbids that |
 | The last time in the log as a floor | It shows nothing if the clocks are slow by less than the town was down |
 | Take no voter while the two times disagree about the close | It needs a new kind of interruption in the seal, and fast keepers could then stop a town for a day |
-| Four keepers (kept) | Four offices must be wrong alike, and the town must restart meanwhile |
+| Four keepers | Our first version. It left the bug in the federation of four in which it had been shown |
+| Most keepers, and at least three (kept) | To do harm, three or four offices must be wrong alike, and the town must restart meanwhile |
 
-**Cost.** That last case now closes a town early, where it did not. An office with fewer than four right keepers is as late as before, so the bug remains in federations of up to four offices.
+**Cost.** That last case now closes a town early, where it did not. An office with one or two keepers is as late as before, so the bug remains in federations of two or three offices.
 
-**Tests.** `TestATownThatStartsWithSlowClocksGoesByItsSixKeepers`, five cases of `clock.TestDecide`, and `TestAStatusGivesTheOfficesTimeBesideTheMachinesClock`.
+**Tests.** `TestATownThatStartsWithSlowClocksGoesByItsSixKeepers`, six cases of `clock.TestDecide`, and `TestAStatusGivesTheOfficesTimeBesideTheMachinesClock`.

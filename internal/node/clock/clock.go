@@ -50,6 +50,8 @@ type Poll struct {
 	Keepers []Keeper
 	// Awaited is the number of further keeper offices, which have not answered and may do so at any moment.
 	Awaited int
+	// Offices is the number of all keeper offices.
+	Offices int
 }
 
 // A Verdict is the outcome of a [Poll].
@@ -63,7 +65,7 @@ type Verdict struct {
 //
 // No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect another.
 // Keepers may always hold the time back. They take it forward only at a start, when the office has nothing but its own clocks
-// to go by, and only if [overruling] of them agree. So not even all of them together can close an office that is running.
+// to go by, and only if most of them agree, and at least three. So not even all of them together can close an office that is running.
 func (p Poll) Decide() Verdict {
 	if p.Gap {
 		return p.decideAfterGap()
@@ -100,7 +102,7 @@ func (p Poll) Decide() Verdict {
 // But it was a pause if more keepers agree with the running time than vote for the other.
 func (p Poll) decideAfterGap() Verdict {
 	p.Gap = false
-	anew := Poll{Own: p.Own, Keepers: p.Keepers, Awaited: p.Awaited}
+	anew := Poll{Own: p.Own, Keepers: p.Keepers, Awaited: p.Awaited, Offices: p.Offices}
 	afterLeap, afterPause := anew.Decide(), p.Decide()
 	wasPause := !afterLeap.Time.IsZero() && anew.keepersFor(p.Running.Latest) > anew.votesFor(afterLeap.Time)
 	if p.Firm && (wasPause || isEarlier(afterPause.Time, afterLeap.Time)) {
@@ -130,13 +132,13 @@ func (p Poll) candidates() (times []time.Time) {
 	return times
 }
 
-// overruling is how many keeper offices can take the time forward. That is a majority of the six that an
-// office has at most. Fewer could be one operator's and a neighbour's, and an early close cannot be undone.
-const overruling = 4
+// fewestToOverrule is the least number of keeper offices that take the time forward.
+// Two can be one operator's, with one time server, and an early close cannot be undone.
+const fewestToOverrule = 3
 
 // overrules reports whether a keeper's time can win although it is later than the office's own, if some more keepers agree with it.
 func (p Poll) overrules(k Keeper, more int) bool {
-	return !p.Firm && p.keepersFor(k.Earliest)+more >= overruling
+	return !p.Firm && p.keepersFor(k.Earliest)+more >= max(fewestToOverrule, p.Offices/2+1)
 }
 
 func (p Poll) isRunning(t time.Time) bool { return !p.Running.Latest.IsZero() && p.Running.agrees(t) }

@@ -17,7 +17,7 @@ const keeperClockAge = timing.IdleKeepers + lately
 // since this process started or was last paused. Only a leader hears them all, and the others follow it.
 func (r *Replica) Clock() (time.Time, bool) {
 	now := r.steadyNow()
-	var poll clock.Poll
+	poll := clock.Poll{Offices: len(r.panel.offices)}
 	if r.HasAgreed() {
 		// This host's steady clock may run fast, so the time is still running if a majority's have carried it less far.
 		poll.Running = clock.Span{Earliest: earlier(r.origin, r.carriedByMajority(r.origin)), Latest: r.origin}
