@@ -124,12 +124,17 @@ func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error 
 	if err != nil {
 		return err
 	}
-	again, err := record.Combine(a.manifest, seal.Referendum, seal.Office, fillings)
+	again, err := record.Combine(a.manifest, seal.Referendum, seal.Office, fillings, seal.WithdrawnAt...)
 	if err != nil {
 		return invalidError{err}
 	}
 	if !slices.Equal(again.Text(a.manifest), seal.Statement.Body) {
 		return invalid("the total is not the sum of the children's seals")
+	}
+	for _, town := range seal.WithdrawnAt {
+		if _, failed := seal.GapOver(a.manifest, town); failed && seal.Office == a.manifest.Referenda[seal.Referendum].District {
+			a.note(place{town, seal.Referendum}, "the vote was WITHDRAWN there before it failed, as the offices above it say")
+		}
 	}
 	for _, f := range fillings {
 		if d := f.Declaration; d != nil {

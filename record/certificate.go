@@ -75,7 +75,7 @@ func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error)
 	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version, Dropped: wish.Dropped, DroppedIn: wish.DroppedIn}), wish.Reason, wish.Version == 1
 	d := canvass.Decide(m, seal.Seal)
 	if d.Withdrawn {
-		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere() || d.IsVoid() && wish.Version >= CertificateVersion {
+		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere(m) || d.IsVoid() && wish.Version >= CertificateVersion {
 			return nil, b.whyVoid(seal.Seal)
 		}
 		d.Withdrawn, d.PaperCouldChange = false, true

@@ -78,7 +78,8 @@ var ErrWaiting = errors.New("a slot is still empty")
 
 // Combine makes a parent's seal from one checked filling for each of its
 // children, in manifest order. Parents and auditors both call it.
-func Combine(m *federation.Manifest, referendum, office int, fillings []Filling) (*Seal, error) {
+// The withdrawn towns are those that have told the parent so. That matters only where they have failed since.
+func Combine(m *federation.Manifest, referendum, office int, fillings []Filling, withdrawn ...int) (*Seal, error) {
 	parent := &m.Offices[office]
 	if len(fillings) != len(parent.Children) {
 		return nil, inconsistent("%d slots for %d children", len(fillings), len(parent.Children))
@@ -91,6 +92,9 @@ func Combine(m *federation.Manifest, referendum, office int, fillings []Filling)
 	}
 	slices.SortFunc(s.Gaps, func(a, b Gap) int { return a.Office - b.Office })
 	sortSlots(s.Areas)
+	s.withdrawInGaps(m, withdrawn)
+	slices.Sort(s.WithdrawnAt)
+	slices.Sort(s.InterruptedAt)
 	var err error
 	if s.Tally, err = sumSlots(s.Slots, len(m.Referenda[referendum].Options)); err != nil {
 		return nil, err
@@ -106,6 +110,7 @@ func (s *Seal) fill(m *federation.Manifest, child int, f Filling) error {
 	case f.Declaration == nil && f.Seal.Office == child && f.Seal.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Hash: f.Seal.Hash, Tally: f.Seal.Tally})
 		s.Withdrawn += f.Seal.Withdrawn
+		s.nameTownsOf(m, f.Seal.Seal)
 		s.Gaps, s.Areas = append(s.Gaps, f.Seal.Gaps...), append(s.Areas, f.Seal.sealedAreas(m)...)
 	case f.Seal == nil && f.Declaration.Office == child && f.Declaration.Referendum == s.Referendum:
 		s.Slots = append(s.Slots, Slot{Office: child, Failed: true, Hash: f.Declaration.Hash()})

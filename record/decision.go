@@ -121,8 +121,8 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	p := c.poll(m, s)
 	d := p.decide(supposition{})
 	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody|noBallot), p.turns(inGaps), p.turns(notServed)
-	d.Withdrawn = s.WithdrawnEverywhere() || s.Withdrawn > 0 && p.turns(everybody) && d.Binding
-	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere() && p.mayHold(p.waysOrNone(neverCounted))
+	d.Withdrawn = s.WithdrawnEverywhere(m) || s.Withdrawn > 0 && p.turns(everybody) && d.Binding
+	d.MayHold = d.Withdrawn && !s.WithdrawnEverywhere(m) && p.mayHold(p.waysOrNone(neverCounted))
 	switch {
 	case d.Withdrawn || p.whole.Dropped == 0:
 		d.PaperCouldChange = p.turns(onPaper)
@@ -135,16 +135,6 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	}
 	d.Needless = c.certificate != nil && c.certificate.Outcome == NotNeeded
 	return d
-}
-
-// WithdrawnEverywhere reports whether the vote was withdrawn at every office that the seal counts.
-func (s *Seal) WithdrawnEverywhere() bool {
-	return s.Withdrawn > 0 && s.Withdrawn+s.Missing() == s.Electorate
-}
-
-// MayBeWithdrawnAt reports whether a municipal office can be among those at which the seal has the vote withdrawn.
-func (s *Seal) MayBeWithdrawnAt(m *federation.Manifest, office int) bool {
-	return s.Withdrawn > 0 && s.Withdrawn >= m.Electorate(office, s.Referendum) && !s.lost(m, office)
 }
 
 // weigh sorts the ballots of an area by what the rule makes of them.

@@ -26,12 +26,15 @@ func (b *Book) Judge(f Filing, seal *SignedSeal, register *Register) error {
 	switch {
 	case seal == nil || !f.NeedsSeal(b.m):
 		return nil
-	case seal.WithdrawnEverywhere():
+	case seal.WithdrawnEverywhere(b.m):
 		return ErrWithdrawn
 	case f.Return == nil:
 		return b.checkCertificate(f.Certificate, seal)
 	}
 	r := f.Return
+	if slices.Contains(seal.WithdrawnAt, r.Town.Office) && !r.Withdrawn {
+		return ErrWithdrawn
+	}
 	if !r.Version1 && r.HandedTo != r.Town.Office {
 		if err := b.checkPassingBy(r, seal.Seal); err != nil {
 			return err

@@ -167,7 +167,7 @@ func (b *Book) unexcused(s *Seal) []Town {
 	for _, town := range slices.CompactFunc(slices.Clone(owing), func(t, u Town) bool { return t.Office == u.Office }) {
 		electorate += b.m.Electorate(town.Office, b.Referendum)
 	}
-	if s.Withdrawn > 0 && electorate <= s.Withdrawn {
+	if withdrawn := s.withdrawnAndSealed(b.m); withdrawn > 0 && electorate <= withdrawn {
 		return nil
 	}
 	return owing

@@ -26,6 +26,8 @@ type Seal struct {
 	Tally
 	// Withdrawn is the electorate of the offices, here or beneath, at which officials withdrew the vote before its close.
 	Withdrawn uint64
+	// WithdrawnAt and InterruptedAt name towns beneath a parent, by ascending index; see [NamesTowns].
+	WithdrawnAt, InterruptedAt []int
 	// Closing is the hash of the closing whose sum gave the counts. Only a municipal
 	// office with encrypted ballots has one.
 	Closing merkle.Hash

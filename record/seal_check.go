@@ -25,7 +25,7 @@ func (s *Seal) check(m *federation.Manifest) error {
 	if err := s.checkGaps(m); err != nil {
 		return err
 	}
-	if err := s.checkWithdrawn(m); err != nil {
+	if err := s.checkNamedTowns(m); err != nil {
 		return err
 	}
 	if err := s.checkSlots(m); err != nil {
@@ -47,19 +47,6 @@ func (s *Seal) check(m *federation.Manifest) error {
 	// also keeps the size within an int.
 	if least := s.Saved() + s.NotServed; office.Municipal() && (s.Size < least || s.Size > least+s.Tokens+maxOrders(m)) {
 		return inconsistent("%d ballots of %d tokens in a log of %d entries", s.Saved(), s.Tokens, s.Size)
-	}
-	return nil
-}
-
-func (s *Seal) checkWithdrawn(m *federation.Manifest) error {
-	sealed := s.Electorate - s.Missing()
-	switch {
-	case s.Withdrawn == 0:
-		return nil
-	case m.Version < federation.LodgingVersion:
-		return inconsistent("a withdrawal, which a manifest of version %d does not allow", m.Version)
-	case s.Withdrawn > sealed, s.Withdrawn < sealed && m.Offices[s.Office].Municipal():
-		return inconsistent("a withdrawal for %d of %d voters", s.Withdrawn, sealed)
 	}
 	return nil
 }

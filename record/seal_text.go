@@ -51,6 +51,7 @@ func (s *Seal) Text(m *federation.Manifest) []byte {
 	if s.Withdrawn > 0 {
 		text = fmt.Appendf(text, "withdrawn %d\n", s.Withdrawn)
 	}
+	text = s.appendNamedTowns(text, m)
 	if !s.Closed.IsZero() {
 		text = fmt.Appendf(text, "closed %s\n", s.Closed.Format(time.RFC3339))
 	}
@@ -154,6 +155,10 @@ func readSeal(p *textParser) *Seal {
 		switch p.word() {
 		case "withdrawn":
 			s.Withdrawn = p.number()
+		case withdrawnAtKey:
+			s.WithdrawnAt = append(s.WithdrawnAt, p.office())
+		case interruptedAtKey:
+			s.InterruptedAt = append(s.InterruptedAt, p.office())
 		case "closed":
 			s.Closed = p.time().UTC()
 		case "last-voter":

@@ -6,6 +6,7 @@ import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
 import { boxOf, stretchesOf } from "./owing.js";
+import { withdrawnAndSealed } from "./seal.js";
 import { readStatement, signedBody } from "./statement.js";
 import { differences, showsTooFew, wasCounted } from "./subtraction.js";
 import { decode, hex } from "./wire.js";
@@ -174,6 +175,7 @@ export class Book {
     must(supersedes(made, earlier), "a return does not supersede the earlier ones");
     const shows = made.version === 1 ? earlier.some((other) => this.showsNeighbourV1(made, other)) : showsTooFew(made, this.filings.flatMap((filing) => filing.made ?? []), this.rules);
     must(!shows, "a recount shows how a neighbour voted");
+    must(made.withdrawn || !seal?.withdrawnAt.includes(made.town.office), "it took a return although the vote was withdrawn");
     const sealed = made.version > 1 && seal?.quoted.get(made.town.office)?.total;
     if (sealed) this.checkRegister(made, { paper: this.rules.referendum.paperCloses ? Infinity : sealed.paper, tokens: sealed.tokens, withdrawn: false }, true);
     if (seal && made.version > 1) must([...seal.quoted.keys()].every((office) => this.withinRolls(seal, office, made)), "it has more ballots than its roll");
@@ -306,7 +308,7 @@ export class Book {
     const sealed = (/** @type {Office} */ office) => (office === seal.office ? seal : seal.quoted.get(office)?.total)?.paper ?? 0;
     const [owing, quoted] = [this.owing(seal), [...seal.quoted.keys()]];
     const boxes = new Set(owing.filter(({ electorate, office }) => !polls || electorate > 0 || sealed(office) > registered(office)).map(({ office }) => office));
-    if (boxes.size > 0 && (seal.withdrawn === 0 || sum([...boxes].map(seal.electorate)) > seal.withdrawn)) return false;
+    if (boxes.size > 0 && (withdrawnAndSealed(seal) === 0 || sum([...boxes].map(seal.electorate)) > withdrawnAndSealed(seal))) return false;
     if (owing.length > 0 && standingOf(this.rules.referendum.rule, seal, this, false).withdrawn) return false;
     const typed = (/** @type {Town} */ town) => (this.settled(town)?.handedTo ?? town.office) !== town.office && !seal.gaps.some((gap) => within(town.office, gap));
     return quoted.every((office) => (polls || !this.townsOf(office).some(typed) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));

@@ -4,7 +4,7 @@ import { uncountedIn } from "./filing.js";
 import { sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { stretchesOf } from "./owing.js";
-import { addedOf } from "./seal.js";
+import { addedOf, withdrawnAndSealed } from "./seal.js";
 
 /** @typedef {import("./book.js").Book} Book */
 /** @typedef {import("./manifest.js").Office} Office */
@@ -56,7 +56,7 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
   const turns = (voters, ...who) => !agree(voters, [nobody, ...ways(rule, ...who)]);
   /** @type {(cases: Supposed[]) => boolean} */
   const paperCanSettle = (cases) => counted[0].awaited > 0 || rule.sides.some((unopenedFor) => agree(counted, cases.map((supposed) => ({ ...supposed, unopenedFor }))));
-  const everywhere = seal.withdrawn + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
+  const everywhere = withdrawnAndSealed(seal) + sum(seal.gaps.map(seal.electorate)) === seal.electorate(seal.office);
   const withdrawn = seal.withdrawn > 0 && (turns(counted, groups.paper, groups.neverCounted) || everywhere);
   const { dropped } = counted[0];
   const weighsDropped = dropped > 0 && !withdrawn;

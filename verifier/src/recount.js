@@ -10,12 +10,12 @@ import { Filings } from "./filing.js";
 import { decideGroup } from "./groups.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
-import { recordersOf } from "./manifest.js";
+import { recordersOf, within } from "./manifest.js";
 import { checkMarks } from "./marks.js";
 import { countNotices } from "./notices.js";
 import { parseClosing, parseOpening } from "./opening.js";
 import { Pool } from "./pool.js";
-import { checkHolds, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
+import { checkHolds, checkNamedTowns, parseDeclaration, parseSeal, sameTotal } from "./seal.js";
 import { provedSplit, requireSplits } from "./split.js";
 import { parseRoll } from "./roll.js";
 import { checkShutting } from "./shutting.js";
@@ -273,14 +273,15 @@ class Walk {
   checkFillings(r, { referendum, children }, seal) {
     r.version();
     must(r.u32() === seal.slots.length, "there is not one filling for each child");
-    let withdrawn = 0;
+    /** @type {Seal[]} */
+    const sealed = [];
     seal.slots.forEach((slot, i) =>
       about(slot.child.id, () => {
         must(r.u8() === (slot.total ? 1 : 2), "the filling is not of the slot's kind");
         if (slot.total) {
           const child = parseSeal(this.m, referendum, slot.child, readStatement(r));
           checkHolds(seal, slot, child);
-          withdrawn += child.withdrawn;
+          sealed.push(child);
           children[i].known = slot.hash;
           return;
         }
@@ -289,7 +290,10 @@ class Walk {
         this.note(children[i], `recorded as failed, with an electorate of ${seal.electorate(slot.child)}: ${JSON.stringify(reason)}`);
       }),
     );
-    must(seal.withdrawn === withdrawn, "its withdrawn voters are not its children's");
+    checkNamedTowns(this.m, seal, sealed);
+    for (const town of seal.office === referendum.district ? seal.withdrawnAt : []) {
+      if (seal.gaps.some((gap) => within(town, gap))) this.note(newPart(town, referendum, false), "the vote was WITHDRAWN there before it failed, as the offices above it say");
+    }
   }
 
   /**

@@ -26,6 +26,8 @@ import { hex } from "./wire.js";
  * @property {import("./shutting.js").Evening} evening
  * @property {string} [closing] Its hash, at a municipal office with an encrypted ballot.
  * @property {number} withdrawn The electorate of the offices at which the vote was withdrawn.
+ * @property {Office[]} withdrawnAt The towns beneath a parent that it names as withdrawn.
+ * @property {Office[]} interruptedAt The same, as interrupted.
  * @property {Slot[]} slots
  * @property {Map<Office, Slot>} quoted The slots, and those of the areas further down.
  * @property {Office[]} gaps
@@ -113,6 +115,7 @@ export function parseSeal(m, referendum, office, statement) {
   const total = totalOf(referendum, numbers.map((match) => match[1]).join(""), cutShort, weight, dropped, voided);
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
+  const [withdrawnAt, interruptedAt] = ["withdrawn-at", "interrupted-at"].map((key) => takeTowns(lines, m, office, key));
   const isTown = version >= 3 && office.children.length === 0;
   const evening = isTown ? takeEvening(lines, m) : { interruptions: [] };
   const closing = isTown ? takeClosing(lines, saved) : undefined;
@@ -122,9 +125,9 @@ export function parseSeal(m, referendum, office, statement) {
   const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
   must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
   const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
-  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, evening, closing, slots, quoted, gaps };
+  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, withdrawnAt, interruptedAt, evening, closing, slots, quoted, gaps };
   const voters = electorate(office) - sum(gaps.map(electorate));
-  must(withdrawn <= voters, "it was withdrawn for more voters than it has");
+  must(withdrawn >= sum(withdrawnAt.map(electorate)) && withdrawnAndSealed(seal) <= voters, "it was withdrawn for more voters than it has");
   checkTotal(seal, voters + addedOf(seal));
   if (slots.length > 0) {
     checkSlots(seal);
@@ -136,6 +139,44 @@ export function parseSeal(m, referendum, office, statement) {
     must(total.cutShort <= 1, "it is one office, and says that several were cut short");
   }
   return seal;
+}
+
+/** @param {Seal} seal It gives the withdrawn electorate that lies in no gap. */
+export const withdrawnAndSealed = ({ withdrawn, withdrawnAt, gaps, electorate }) =>
+  withdrawn - sum(withdrawnAt.filter((town) => gaps.some((gap) => within(town, gap))).map(electorate));
+
+/**
+ * @param {Lines} lines
+ * @param {Manifest} m
+ * @param {Office} office
+ * @param {string} key
+ */
+function takeTowns(lines, m, office, key) {
+  const towns = [];
+  while (lines.peek().startsWith(`${key} `)) {
+    const town = m.byId.get(lines.take(`${key} (.+)`, "a town")[1]);
+    must(town && town !== office && town.children.length === 0 && within(town, office), "it names a town that is not beneath it");
+    towns.push(town);
+  }
+  must(ascending(towns.map(({ index }) => index)), "the towns that it names are out of order");
+  return towns;
+}
+
+/**
+ * Checks what a parent's seal says of withdrawn and interrupted towns. Of a town in a gap, that is the parent's word.
+ * @param {Manifest} m
+ * @param {Seal} seal
+ * @param {Seal[]} children Those that have sealed.
+ */
+export function checkNamedTowns(m, seal, children) {
+  /** @type {(is: (child: Seal) => boolean) => Office[]} */
+  const own = (is) => children.filter((child) => m.version >= 7 && child.slots.length === 0 && is(child)).map(({ office }) => office);
+  const withdrawn = [...children.flatMap(({ withdrawnAt }) => withdrawnAt), ...own((town) => town.withdrawn > 0)];
+  const failed = seal.withdrawnAt.filter((town) => !withdrawn.includes(town) && seal.electorate(town) > 0 && seal.gaps.some((gap) => within(town, gap)));
+  const interrupted = [...children.flatMap(({ interruptedAt }) => interruptedAt), ...own(({ evening }) => evening.interruptions.some(({ from, to }) => to - from >= 1000))];
+  const sorted = (/** @type {Office[]} */ towns) => idsOf(towns.sort((a, b) => a.index - b.index));
+  must(seal.withdrawn === sum(children.map((child) => child.withdrawn)) + sum(failed.map(seal.electorate)), "its withdrawn voters are not its children's");
+  must(idsOf(seal.withdrawnAt) === sorted([...withdrawn, ...failed]) && idsOf(seal.interruptedAt) === sorted(interrupted), "the towns that it names are not its children's");
 }
 
 /** @param {Office[]} offices */

@@ -27,7 +27,20 @@ const resendEvery = 250 * time.Millisecond
 
 // encodeFilling returns a message of host.KindToParent, which is also the entry
 // of the parent's log. With an empty filling it only opens the link.
-func encodeFilling(f record.Filling) []byte { return f.Append([]byte{version}) }
+func encodeFilling(f record.Filling) []byte {
+	if f.Declaration != nil {
+		return append(f.Append([]byte{version}), keepsWithdrawals)
+	}
+	return f.Append([]byte{version})
+}
+
+// keepsWithdrawals ends the entry of a declaration, and has the seal name the withdrawn towns in its gaps. Releases up
+// to 0.11.0 did neither, and their logs must replay to the same seal. Their entries end with the declaration's last line.
+const keepsWithdrawals = 1
+
+func isKeepingWithdrawals(entry []byte) bool {
+	return record.FillsWithFailure(entry[1:]) && entry[len(entry)-1] == keepsWithdrawals
+}
 
 func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filling, error) {
 	r := wire.NewReader(b)
@@ -35,6 +48,9 @@ func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filli
 	f, err := record.OpenFilling(m, r, memo)
 	if err != nil {
 		return record.Filling{}, err
+	}
+	if isKeepingWithdrawals(b) {
+		r.U8()
 	}
 	return f, r.Done()
 }

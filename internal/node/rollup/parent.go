@@ -35,6 +35,8 @@ type Parent struct {
 	CheckSeated func(*record.Document) error
 	// Stamp is that of package boards. At first no declaration needs a stamp.
 	Stamp func(_ *record.Document, then func()) (_ record.Document, ready bool)
+	// Withdrawn returns the towns whose withdrawals the applied log has. At first there are none.
+	Withdrawn func(referendum int) []int
 
 	publisher *Publisher
 	host      host.Host
@@ -64,6 +66,7 @@ func NewParent(publisher *Publisher) *Parent {
 		WithClearance: func(_ *record.Declaration, entry []byte) []byte { return entry },
 		CheckSeated:   func(*record.Document) error { return nil },
 		Stamp:         func(d *record.Document, _ func()) (record.Document, bool) { return *d, true },
+		Withdrawn:     func(int) []int { return nil },
 		sheets:        newSheets(publisher.office()),
 	}
 }
@@ -117,6 +120,7 @@ func (p *Parent) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	filled := s.put(f)
+	s.sheet.keepsWithdrawals = s.sheet.keepsWithdrawals || isKeepingWithdrawals(effect)
 	referendum, child := subject(f)
 	log := p.host.Log().With("referendum", p.m.Referenda[referendum].ID, "child", p.m.Offices[child].ID)
 	switch {
@@ -126,7 +130,11 @@ func (p *Parent) Apply(_ replica.Entry, effect []byte) {
 		log.Warn("recorded a child as failed", "reason", f.Declaration.Reason)
 	}
 	if filled && s.sheet.empty == 0 {
-		seal, err := record.Combine(p.m, referendum, p.self.Office, s.sheet.fillings())
+		var withdrawn []int
+		if s.sheet.keepsWithdrawals || record.NamesTowns(p.m) {
+			withdrawn = p.Withdrawn(referendum)
+		}
+		seal, err := record.Combine(p.m, referendum, p.self.Office, s.sheet.fillings(), withdrawn...)
 		if err != nil {
 			log.Error("cannot add up the slots", "error", err)
 			return

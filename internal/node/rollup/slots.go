@@ -19,6 +19,8 @@ type sheet struct {
 	referendum int
 	slots      []slot // in the order of the office's children
 	empty      int
+
+	keepsWithdrawals bool // one of its declarations says so
 }
 
 type slot struct {

@@ -33,6 +33,8 @@ type tree struct {
 	slots    map[int]merkle.Hash // by child, as first applied anywhere
 	seals    map[int]string      // by office, as first served anywhere
 	pushes   int
+
+	withdrawn []int // the towns that have told the offices above
 }
 
 type node struct {
@@ -83,6 +85,7 @@ func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk disklog.Disk) (_
 		return n, err
 	}
 	n.parent = NewParent(n.Publisher)
+	n.parent.Withdrawn = func(int) []int { return tr.withdrawn }
 	config.Machine = n.parent
 	n.replica, err = replica.Open(config)
 	n.parent.Attach(n.replica)

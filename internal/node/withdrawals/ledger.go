@@ -1,5 +1,5 @@
-// Package withdrawals gets a town's withdrawal into the log of each office above it, so that their readers
-// see it even if the town is switched off before it has sealed. No count or order depends on that. It runs in host turns.
+// Package withdrawals gets a town's withdrawal into the log of each office above it, so that their readers and
+// their seals have it even if the town is switched off before it has sealed. It runs in host turns.
 package withdrawals
 
 import (
@@ -53,12 +53,21 @@ func New(c Config) *Ledger {
 	return &Ledger{Config: c, logged: map[int]federation.Lanes{}, said: map[federation.ReplicaID]federation.Lanes{}, answered: map[federation.ReplicaID]bool{}}
 }
 
-// Beneath returns the ids of the towns at which a referendum is withdrawn.
-func (l *Ledger) Beneath(referendum int) (ids []string) {
+// Towns returns those at which a referendum is withdrawn, by ascending index.
+func (l *Ledger) Towns(referendum int) (towns []int) {
 	for town, lanes := range l.logged {
-		if o := &l.Manifest.Offices[town]; lanes&o.LanesOf(referendum) != 0 {
-			ids = append(ids, o.ID)
+		if lanes&l.Manifest.Offices[town].LanesOf(referendum) != 0 {
+			towns = append(towns, town)
 		}
+	}
+	slices.Sort(towns)
+	return towns
+}
+
+// Beneath returns the ids of those towns.
+func (l *Ledger) Beneath(referendum int) (ids []string) {
+	for _, town := range l.Towns(referendum) {
+		ids = append(ids, l.Manifest.Offices[town].ID)
 	}
 	slices.Sort(ids)
 	return ids

@@ -182,13 +182,14 @@ func (k *Knowledge) draft(row Row, guests []record.Guest, recount bool) (Draft, 
 	return Draft{Return: r}, k.checkAgainstOffices(r)
 }
 
-// quoteOffice fills in what nobody may type. A seal above the town's parent does not say where the vote was withdrawn.
+// quoteOffice fills in what nobody may type. The return of a withdrawn town quotes its log, unless its office has failed.
 func (k *Knowledge) quoteOffice(f *record.Figures) error {
 	register, answered := k.registers[shelf{f.Town.Office, f.Referendum}]
-	if !answered && k.mayBeWithdrawn(shelf{f.HandedTo, f.Referendum}, f.Town.Office) {
+	withdrawn, failed := k.mayBeWithdrawn(shelf{f.HandedTo, f.Referendum}, f.Town.Office)
+	if !answered && withdrawn && !failed {
 		return errors.New("the vote was withdrawn in some towns, and neither this one's office nor the one above it says whether it is among them. Have either started")
 	}
-	if f.Withdrawn = register.Withdrawn; f.HandedTo != f.Town.Office {
+	if f.Withdrawn = register.Withdrawn || withdrawn && failed; f.HandedTo != f.Town.Office {
 		f.Logged = register.Paper
 	}
 	return nil

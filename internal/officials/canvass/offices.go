@@ -193,15 +193,20 @@ func (c Counter) beneathWithdrawal(ctx context.Context, seal *record.SignedSeal)
 	return fillings
 }
 
-// mayBeWithdrawn reports whether the seals at an office leave it open that the vote was withdrawn in a town's.
-func (k *Knowledge) mayBeWithdrawn(at shelf, town int) bool {
+// mayBeWithdrawn reports whether the seals at an office leave it open that the vote was withdrawn in a town's. Of a failed one they tell for certain.
+func (k *Knowledge) mayBeWithdrawn(at shelf, town int) (withdrawn, failed bool) {
 	seal := k.seals[at]
 	for _, f := range k.beneath[at] {
-		if f.Seal != nil && k.m.Covers(f.Seal.Office, town) {
+		if f.Seal != nil && k.m.Covers(f.Seal.Office, town) && !slices.Contains(seal.WithdrawnAt, town) {
 			seal = f.Seal
 		}
 	}
-	return seal != nil && seal.MayBeWithdrawnAt(k.m, town)
+	if seal == nil {
+		return false, false
+	}
+	electorate, known := seal.WithdrawnUnder(k.m, town)
+	_, failed = seal.GapOver(k.m, town)
+	return electorate > 0 || !known, failed
 }
 
 // sealedRegister returns what a municipal office's seal tells of it, or nil. Its parent has that seal too.

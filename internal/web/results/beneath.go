@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/federation"
 	"referendum/record"
 )
 
@@ -20,8 +21,10 @@ type branch struct {
 	depth   Depth
 }
 
-// sealSuffices reports whether the children's own seals would add nothing. No slot says where a vote was withdrawn.
-func (b branch) sealSuffices() bool { return b.seal != nil && b.depth != Full && b.seal.Withdrawn == 0 }
+// sealSuffices reports whether the children's own seals would add nothing. An older seal does not say where a vote was withdrawn.
+func (b branch) sealSuffices(m *federation.Manifest) bool {
+	return b.seal != nil && b.depth != Full && (b.seal.Withdrawn == 0 || record.NamesTowns(m))
+}
 
 // beneath lists an office's children, and theirs if the depth asks for it.
 func (r *Reader) beneath(ctx context.Context, b branch) []Area {
@@ -64,7 +67,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 	}
 	seal, err := f.Seal, parentErr
 	switch closed := !time.Now().Before(r.m.Referenda[b.referendum].Closes); {
-	case seal != nil || b.sealSuffices():
+	case seal != nil || b.sealSuffices(r.m):
 	case closed:
 		if b.depth >= Descendants && !municipal {
 			r.fillings.start(here) // so that a silent child costs one wait
@@ -78,6 +81,7 @@ func (r *Reader) child(ctx context.Context, b branch, slot int, f record.Filling
 		sealed := b.seal.Slots[slot]
 		if seal == nil || seal.Hash != sealed.Hash {
 			seal, count = nil, newCount(r.m, office, sealed.Tally, b.seal.MissingUnder(r.m, office), sealed.Hash)
+			count.noteTowns(r.m, b.seal.Seal, office)
 		}
 	}
 	a := r.area(key{b.referendum, office}, count, err, b.failure)
@@ -107,7 +111,7 @@ func (r *Reader) failedChild(ctx context.Context, here key, f record.Filling, de
 // where the choice of fillings is one replica's word.
 func (r *Reader) slots(ctx context.Context, b branch) ([]record.Filling, error) {
 	fillings := make([]record.Filling, len(r.m.Offices[b.office].Children))
-	if b.sealSuffices() && !slices.ContainsFunc(b.seal.Slots, func(slot record.Slot) bool {
+	if b.sealSuffices(r.m) && !slices.ContainsFunc(b.seal.Slots, func(slot record.Slot) bool {
 		return slot.Failed || b.depth == Descendants && !r.m.Offices[slot.Office].Municipal()
 	}) {
 		return fillings, nil // the seal says all that will be shown

@@ -19,7 +19,7 @@ func (a *Area) tellEvening(seal *record.Seal) {
 // Evening words that for one town. It states only facts, and leaves out interruptions of under a second, such as a change of leader.
 func (r *Result) Evening(a Area) (sentences []figure.Sentence) {
 	for _, i := range a.Interruptions {
-		if length := i.To.Sub(i.From); length >= time.Second {
+		if length := i.To.Sub(i.From); (record.Interruption{From: i.From, To: i.To}).IsNotable() {
 			words := r.l.Say("evening.interrupted", "cause", r.l.Say("evening."+i.Cause), "seconds", uint64(length.Round(time.Second)/time.Second))
 			sentences = append(sentences, figure.Sentence{Words: words, At: i.From})
 		}

@@ -2,6 +2,7 @@ package results
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -45,8 +46,13 @@ func (r *Result) withNotices() record.Decision {
 }
 
 // mayYetChange reports whether the voters who can still leave a notice are enough, with all others who are left out.
+// At a town that was interrupted, that is every non-voter for good, since one who gave up leaves no notice.
 func (r *Result) mayYetChange() bool {
-	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, r.notices.final, r.notices.marked...).CouldChange
+	final := maps.Clone(r.notices.final)
+	for _, town := range r.Seal.InterruptedTowns() {
+		delete(final, town)
+	}
+	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, final, r.notices.marked...).CouldChange
 }
 
 // keptOutWords never says that nobody was kept out, since a voter who gave up has left no notice.

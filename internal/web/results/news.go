@@ -42,6 +42,8 @@ func (r *Result) news() *News {
 		return figure.Sentence{Words: r.l.Say(key, "name", o.Name, "count", o.Electorate, "names", o.holderNames())}
 	}
 	switch {
+	case o.State == Failed && r.WithdrawnAt != nil:
+		return r.newNews("state.failed", figure.Sentence{Words: strings.TrimSuffix(r.l.Say("caveat.withdrawn", "count", r.withdrawnFor), ".")})
 	case o.State == Failed:
 		return r.newNews("state.failed", say(either(o.Paper == nil, "news.failed", "news.failed.paper")))
 	case o.withdrawn:

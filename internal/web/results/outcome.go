@@ -153,7 +153,13 @@ func (r *Result) caveat(d record.Decision) string {
 			sentences = append(sentences, r.l.Say("caveat.others"))
 		}
 	}
-	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere() {
+	if len(r.InterruptedAt) > 0 {
+		sentences = append(sentences, r.l.Say("caveat.interrupted", "names", r.names(r.InterruptedAt)))
+	}
+	if r.Seal.Voided > 0 {
+		sentences = append(sentences, r.l.Say("caveat.voided", "count", r.Seal.Voided))
+	}
+	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere(r.m) {
 		sentences = append(sentences, r.l.Say("caveat.withdrawn", "count", r.Seal.Withdrawn))
 	}
 	return strings.Join(sentences, " ")

@@ -257,7 +257,7 @@ func (r *Result) Provisional() bool { return r.Returns != nil && !r.Certified() 
 
 // AwaitsCertificate reports whether the result is a district's count that officials have yet to certify, with or without paper.
 func (r *Result) AwaitsCertificate() bool {
-	return r.Seal != nil && r.Seal.Office == r.question().District && !r.final() && !r.m.IsTest(r.referendum) && !r.Seal.WithdrawnEverywhere()
+	return r.Seal != nil && r.Seal.Office == r.question().District && !r.final() && !r.m.IsTest(r.referendum) && !r.Seal.WithdrawnEverywhere(r.m)
 }
 
 // final reports whether no town's return can change the result. One can come although nobody was registered for paper.

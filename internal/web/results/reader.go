@@ -135,6 +135,12 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		for _, gap := range seal.Gaps {
 			result.Gaps = append(result.Gaps, r.failed(key{referendum, gap.Office}, record.Filling{}))
 		}
+		for _, town := range seal.WithdrawnAt {
+			result.WithdrawnAt = append(result.WithdrawnAt, r.m.Offices[town].ID)
+		}
+		for _, town := range seal.InterruptedTowns() {
+			result.InterruptedAt = append(result.InterruptedAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, referendum)})
+		}
 		if result.Office.municipal {
 			r.findExtensions(ctx, here, seal, &result.Office, depth)
 		}
@@ -142,6 +148,9 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	if result.Office.Count == nil {
 		result.UnreadAbove = nil // there is no count that a total could leave out
 		r.explain(ctx, here, result)
+	}
+	if seal == nil && nearest != nil && result.WithdrawnAt == nil { // a failed town's withdrawal is in the seals above it
+		result.noteWithdrawn(slices.DeleteFunc(slices.Clone(nearest.WithdrawnAt), func(town int) bool { return !r.m.Covers(office, town) }))
 	}
 	if depth != Alone {
 		lost := result.Failure != nil && seal == nil // its own total then has only paper
@@ -324,7 +333,7 @@ func (r *Reader) countOf(seal *record.SignedSeal) *Count {
 	}
 	count := newCount(r.m, seal.Office, seal.Tally, seal.Missing(), seal.Hash)
 	count.setDropped(seal.DroppedAt(r.m, seal.Office)) // which the slots of an older seal may tell
-	count.Withdrawn = seal.Withdrawn
+	count.noteTowns(r.m, seal.Seal, seal.Office)
 	return count
 }
 

@@ -48,7 +48,7 @@ type Record struct {
 	Children []Area
 	Failed   []Area
 	Extended []Area
-	Unserved []Area // municipal offices that left voters unserved, or could not count them
+	Unserved []Area // municipal offices that left voters unserved, could not count them, or were interrupted
 	Unread   []Area // with any of these, the lists above may lack something
 	Early    bool   // paper that is still out decides the outcome
 }
@@ -74,7 +74,7 @@ func (r *Result) Record() (lists Record) {
 		case a.Extensions != nil:
 			lists.Extended = append(lists.Extended, a)
 		}
-		if c := a.Count; a.municipal && !a.lost && c != nil && (positive(c.NotServed) || positive(c.Uncounted) || c.WasCutShort()) {
+		if c := a.Count; a.municipal && !a.lost && c != nil && (positive(c.NotServed) || positive(c.Uncounted) || c.WasCutShort() || positive(c.Interrupted)) {
 			lists.Unserved = append(lists.Unserved, a)
 		}
 	}

@@ -7,6 +7,7 @@
 package results
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -63,8 +64,10 @@ type Result struct {
 	Gaps []Area `json:"gaps,omitempty"`
 	// WaitsFor are the offices at any depth that hold up the count after the close.
 	WaitsFor []Area `json:"waits_for,omitempty"`
-	// WithdrawnAt has the ids of the towns that say that their vote is withdrawn, beneath an office without a count.
+	// WithdrawnAt has the ids of the towns at which the vote is withdrawn: those that the seal names, or without a count those that say so.
 	WithdrawnAt []string `json:"withdrawn_at,omitempty"`
+	// InterruptedAt has the towns that the seal knows to have been interrupted around the voters' deadline.
+	InterruptedAt []Town `json:"interrupted_at,omitempty"`
 	// Beneath has the office's children, or all its descendants, each before its own.
 	Beneath []Area `json:"beneath,omitempty"`
 
@@ -208,8 +211,14 @@ type Count struct {
 	// NonVoters is the other entitled non-voters of those offices. It is also nil if one of them does not say.
 	NonVoters *uint64 `json:"cut_short_non_voters"`
 
-	// Withdrawn is the electorate of the offices at which officials withdrew the vote. In a list it is known only with the office's own seal.
+	// Withdrawn is the electorate of the offices at which officials withdrew the vote.
 	Withdrawn uint64 `json:"withdrawn,omitempty"`
+	// WithdrawnUnknown says that the vote was withdrawn somewhere above, and that no seal which could be read tells whether it was here.
+	WithdrawnUnknown bool `json:"withdrawn_unknown,omitempty"`
+	// Interrupted counts the towns that were interrupted around the voters' deadline. It is nil if no seal that was read tells.
+	Interrupted *uint64 `json:"interrupted"`
+	// Voided counts the voters of boxes below the floor who were registered for paper or cancelled after the online close.
+	Voided uint64 `json:"voided,omitempty"`
 
 	Seal string `json:"seal"` // the seal's hash, in hex
 
@@ -268,14 +277,32 @@ const closeVersion = 4
 // WasCutShort reports whether the wait of any office in the count was.
 func (c *Count) WasCutShort() bool { return positive(c.CutShort) }
 
+// MostUncounted is Uncounted, or zero if the seal does not count those.
+func (c *Count) MostUncounted() uint64 { return *cmp.Or(c.Uncounted, new(uint64)) }
+
 func (c *Count) setDropped(ballots uint64, exact bool) {
 	if exact && c.Lodged != nil {
 		c.Dropped = &ballots
 	}
 }
 
+// noteTowns adds what a seal says of the towns at or beneath an office, which is its own or lies beneath it.
+func (c *Count) noteTowns(m *federation.Manifest, seal *record.Seal, office int) {
+	var known bool
+	c.Withdrawn, known = seal.WithdrawnUnder(m, office)
+	c.WithdrawnUnknown = !known
+	if record.NamesTowns(m) || m.Version >= federation.LineageVersion && m.Offices[seal.Office].Municipal() {
+		c.Interrupted = new(uint64)
+		for _, town := range seal.InterruptedTowns() {
+			if m.Covers(office, town) {
+				*c.Interrupted++
+			}
+		}
+	}
+}
+
 func newCount(m *federation.Manifest, office int, t record.Tally, missing uint64, seal [32]byte) *Count {
-	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), roll: t.Roll}
+	c := &Count{Options: t.Counts, Ballots: t.Ballots(), Tokens: t.Tokens, Missing: missing, Seal: hex.EncodeToString(seal[:]), Voided: t.Voided, roll: t.Roll}
 	if m.Version >= tallyVersion {
 		c.NoAnswer, c.NotServed = &t.NoAnswer, new(t.NotServed-t.Voided)
 	}

@@ -17,7 +17,7 @@ const returnsUnread = "returns_unread"
 func (r *Result) ReturnsUnread() bool { return r.Returns != nil && r.Returns.Unread }
 
 // outcomeUnread reports whether the outcome of a sealed result depends on returns that are unread.
-func (r *Result) outcomeUnread() bool { return r.ReturnsUnread() && !r.Seal.WithdrawnEverywhere() }
+func (r *Result) outcomeUnread() bool { return r.ReturnsUnread() && !r.Seal.WithdrawnEverywhere(r.m) }
 
 // Certified reports whether the figures are known to be those of the last certificate.
 func (r *Result) Certified() bool { return r.canvass.Certified && !r.ReturnsUnread() }
@@ -47,7 +47,7 @@ func CheckKnownBeneath(all ...*Result) error {
 	all = slices.DeleteFunc(slices.Clone(all), func(r *Result) bool { return r.isLostDistrict(all) })
 	for _, r := range all {
 		for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
-			if a.State == Unknown && !a.lost && r.Failure == nil {
+			if (a.State == Unknown || a.Count != nil && a.Count.WithdrawnUnknown) && !a.lost && r.Failure == nil {
 				return fmt.Errorf("the result may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a))
 			}
 		}

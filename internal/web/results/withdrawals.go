@@ -61,13 +61,20 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 			heard[id] = true
 		}
 	}
+	var withdrawn []int
 	for _, town := range towns {
 		if own := r.withdrawals.found[key{here.referendum, town}]; heard[r.m.Offices[town].ID] || own != nil && (own.Withdrawn || own.PaperWithdrawn) {
-			a := newArea(r.m, here.referendum, town, NotSealed)
-			result.WithdrawnAt, result.withdrawnFor = append(result.WithdrawnAt, a.ID), result.withdrawnFor+a.Electorate
+			withdrawn = append(withdrawn, town)
 		}
 	}
-	result.Office.withdrawn = len(towns) > 0 && len(result.WithdrawnAt) == len(towns)
+	result.noteWithdrawn(withdrawn)
+	result.Office.withdrawn = len(towns) > 0 && len(withdrawn) == len(towns)
+}
+
+func (r *Result) noteWithdrawn(towns []int) {
+	for _, town := range towns {
+		r.WithdrawnAt, r.withdrawnFor = append(r.WithdrawnAt, r.m.Offices[town].ID), r.withdrawnFor+r.m.Electorate(town, r.referendum)
+	}
 }
 
 // askAboutWithdrawal returns the latest question to an office, which is a new one if that is due.

@@ -120,6 +120,8 @@ func either(first bool, a, b string) string {
 
 func (r *Result) onlineNote(a Area) string {
 	switch {
+	case a.declared && slices.Contains(r.WithdrawnAt, a.ID):
+		return r.l.Say("news.withdrawn") + "; " + strings.TrimSuffix(r.l.Say("state."+string(a.State))+": "+a.Reason, ": ")
 	case a.declared && a.Reason != "":
 		return r.l.Say("state."+string(a.State)) + ": " + a.Reason
 	case a.State == Unknown:
@@ -140,6 +142,12 @@ func (r *Result) onlineNote(a Area) string {
 	notes := r.leftOut("note.", a.Count)
 	if a.Count.Withdrawn > 0 {
 		notes = slices.Insert(notes, 0, r.l.Say("note.withdrawn", "count", a.Count.Withdrawn))
+	}
+	if a.Count.WithdrawnUnknown {
+		notes = slices.Insert(notes, 0, r.l.Say("note.withdrawnUnknown"))
+	}
+	if positive(a.Count.Interrupted) {
+		notes = append(notes, r.l.Say("note.interrupted"))
 	}
 	if a.Count.WasCutShort() {
 		notes = append(notes, r.l.Say("note.cutShort"))
@@ -187,7 +195,9 @@ func (r *Result) Figures() (figures []Figure) {
 	if positive(c.Dropped) {
 		add("dropped", c.Dropped)
 	}
-	add("uncounted", c.Uncounted)
+	if positive(c.Uncounted) { // a zero would read as a bound on all who were kept out, which nobody knows
+		add("uncounted", c.Uncounted)
+	}
 	if r.Office.Paper == nil {
 		add("paper", c.Paper)
 	}

@@ -32,8 +32,8 @@ func (n *Network) SealLog(log *record.SealedLog) *record.SignedSeal {
 }
 
 // SealParent has a parent publish the total of what its children have published,
-// and returns its seal. It records each child that has no seal as failed.
-func (n *Network) SealParent(office, referendum int) *record.SignedSeal {
+// and returns its seal. It records each child that has no seal as failed, and has heard of some towns' withdrawals.
+func (n *Network) SealParent(office, referendum int, withdrawn ...int) *record.SignedSeal {
 	var fillings []record.Filling
 	for _, child := range n.Manifest.Offices[office].Children {
 		filling := record.Filling{Seal: n.Offices[child].Referenda[referendum].Seal}
@@ -42,7 +42,7 @@ func (n *Network) SealParent(office, referendum int) *record.SignedSeal {
 		}
 		fillings = append(fillings, filling)
 	}
-	combined, err := record.Combine(n.Manifest, referendum, office, fillings)
+	combined, err := record.Combine(n.Manifest, referendum, office, fillings, withdrawn...)
 	n.check(err)
 	seal := recordtest.Sign(n.Federation, combined)
 	n.publish(&Published{Seal: seal, Fillings: fillings})
