@@ -51,6 +51,8 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 
 // changedSinceTheLastRelease are the layouts of 0.11.0 that are gone, and why each may be.
 var changedSinceTheLastRelease = []string{
+	// A declaration's entry may end with one more byte. One without it is read as before.
+	"# rollup.openFilling",
 	// The versions themselves.
 	"Version = 6\t# federation", "LinkVersion = 3\t# transport",
 	// A pulse may end with faint signs. One without them keeps its bytes.
