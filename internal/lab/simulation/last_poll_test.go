@@ -242,7 +242,8 @@ func TestATownThatLiesAboutItsCloseLetsNoCountOut(t *testing.T) {
 	v.must(v.order(v.village, v.extension(v.village, laterPaperClose, true)))
 	v.Pass(time.Second)
 	const version, topicClosed = 3, 0 // as in package embargo
-	report := federation.AppendSignatures(wire.AppendU32(wire.AppendU32([]byte{version, topicClosed}, 0), v.village), nil)
+	signed := v.Federation.Majority(v.village, record.PurposeAllClear, record.AllClearBody(0))
+	report := federation.AppendSignatures(wire.AppendU32(wire.AppendU32([]byte{version, topicClosed}, 0), v.village), signed.Signatures)
 	for _, from := range v.Offices[v.village] {
 		each(v.Offices[v.Federation.Office("Q")], func(m *world.Machine) {
 			m.Turn(func() { simulation.NodeOn(m).Peer(from.ID, host.KindEmbargo, report) })

@@ -4,9 +4,12 @@
 // failed. Neither is ever undone, and a town is not extended after either. So an extension and an all-clear exclude each other.
 // Holders give no share of a sum without the all-clear, and no office takes a return of paper ballots without it.
 //
-// Each replica tells its parent's replicas once all polls at or beneath its office have closed. An office has said what a
-// majority of its replicas has. The district's replicas then sign the all-clear, which comes down the same way, and which
-// anybody can check. A town shows it to its holders.
+// Each replica signs a report once all polls at or beneath its office have closed, and sends it to its parent's replicas. An office
+// has said what a majority of its replicas has signed. The district's report is the all-clear, which comes down the same way, and
+// which anybody can check. A town shows it to its holders.
+//
+// A signature is as good from any server, so no single route matters. A replica that waits shows its colleagues what it has,
+// and one that has more answers. For example, P/0 cannot reach the town A, and gets the report of A from P/1.
 //
 // An office that has said nothing may be open, however late it is, since it may have been extended while it was cut off.
 // So nothing is stored, and no restart or lost message lets a count out.
@@ -19,7 +22,6 @@ import (
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/host"
-	"referendum/internal/node/outbox"
 	"referendum/internal/timing"
 	"referendum/record"
 )
@@ -61,21 +63,22 @@ type Embargo struct {
 	rounds []*round // of the office's own questions
 
 	// These are also of other districts' referenda, for which this office is a holder.
-	signatures map[signed][]federation.ReplicaSignature
-	allClears  map[int]allClear // by referendum
+	signatures map[signed][]federation.ReplicaSignature // the true ones of each report
+	allClears  map[int]allClear                         // by referendum
 }
 
 // A round is what a replica has heard and said of one referendum.
 type round struct {
 	referendum int
 	signs      bool                          // all who can vote in it are at or beneath this office
-	reports    map[federation.ReplicaID]bool // the children's replicas that have said that their polls are closed
+	askers     map[federation.ReplicaID]bool // the children's replicas that have asked for the all-clear
 
-	closed, passedOn       bool
-	reportedAt, answeredAt time.Duration // the second is by the parent
+	// A replica waits for the all-clear once it has closed, or has been asked for that, or a parent's time has come.
+	closed, waits, passedOn bool
+	reportedAt, answeredAt  time.Duration // the second is by the parent
 }
 
-// signed names an all-clear by its referendum and the office that signs it.
+// signed names a report by its referendum and the office that signs it.
 type signed struct{ referendum, office int }
 
 // An allClear is one that a majority has signed.
@@ -92,7 +95,7 @@ func New(c Config) *Embargo {
 		signatures: map[signed][]federation.ReplicaSignature{}, allClears: map[int]allClear{},
 	}
 	for _, referendum := range e.office.Questions() {
-		e.rounds = append(e.rounds, &round{referendum: referendum, signs: m.HasAllVoters(self.Office, referendum), reports: map[federation.ReplicaID]bool{}})
+		e.rounds = append(e.rounds, &round{referendum: referendum, signs: m.HasAllVoters(self.Office, referendum), askers: map[federation.ReplicaID]bool{}})
 	}
 	return e
 }
@@ -117,41 +120,38 @@ func (e *Embargo) DelaysSeals(referendum int) bool {
 	return e.Holds(referendum) || e.Clock().Before(e.allClears[referendum].came.Add(e.m.Mixing.Overtime))
 }
 
-// HasClosed reports whether a majority of a child's replicas is known to have closed all polls.
-func (e *Embargo) HasClosed(child, referendum int) bool {
-	r := e.find(referendum)
-	return r != nil && e.hasReported(r, child)
+// HasClosed reports whether a majority of an office's replicas is known to have closed all polls.
+func (e *Embargo) HasClosed(office, referendum int) bool {
+	return len(e.signatures[signed{referendum, office}]) >= e.m.Offices[office].Majority()
 }
 
-// SignedReport returns this replica's word that all polls at or beneath its office have closed, or nil if they have not.
-// It is signed, so any server can carry it to the parent.
-func (e *Embargo) SignedReport(referendum int) []federation.ReplicaSignature {
-	if r := e.find(referendum); r == nil || !r.closed {
-		return nil
+// Report returns the signatures that this replica has of its office's report. Any server can carry those to the parent.
+func (e *Embargo) Report(referendum int) []federation.ReplicaSignature {
+	return e.signatures[signed{referendum, e.self.Office}]
+}
+
+// TakeReport keeps the true ones among some signatures of an office's report. It does not matter who has sent them.
+func (e *Embargo) TakeReport(office, referendum int, signatures []federation.ReplicaSignature) {
+	of := signed{referendum, office}
+	isNear := e.m.HasOffice(office) && (office == e.self.Office || e.m.Offices[office].Parent == e.self.Office)
+	if !isNear && (!e.Holds(referendum) || !record.IsAllClearOf(e.m, referendum, of.statement())) {
+		return
 	}
-	return e.Signer.Statement(record.PurposeAllClear, record.AllClearBody(referendum)).Signatures
-}
-
-// TakeReport takes what [Embargo.SignedReport] has returned at a child.
-func (e *Embargo) TakeReport(child, referendum int, report []federation.ReplicaSignature) {
-	r := e.find(referendum)
-	for _, signature := range report {
-		by := federation.ReplicaID{Office: child, Replica: signature.Replica}
-		if r != nil && !r.reports[by] && e.isTrue(signed{referendum, child}, signature) {
-			r.reports[by], e.lookAt = true, 0
+	for _, signature := range signatures {
+		if e.lacks(of, signature) && e.m.CheckSigned(record.PurposeAllClear, of.statement(signature), nil) == nil {
+			e.keep(of, signature)
 		}
 	}
 }
 
 // Open returns the ids of the children that keep a parent from saying that all polls beneath it have closed.
 func (e *Embargo) Open(referendum int) []string {
-	r := e.find(referendum)
-	if r == nil {
+	if e.find(referendum) == nil {
 		return nil
 	}
 	return slices.DeleteFunc(e.WaitsFor(referendum), func(id string) bool {
 		child, _ := e.m.OfficeIndex(id)
-		return e.hasReported(r, child) || !e.m.HasVoters(child)
+		return e.HasClosed(child, referendum) || !e.m.HasVoters(child)
 	})
 }
 
@@ -166,10 +166,14 @@ func (e *Embargo) Look() {
 func (e *Embargo) Advance() {
 	e.lookAt = e.Host.Now() + timing.Tick
 	for _, r := range e.rounds {
+		if !e.office.Municipal() && e.mayHaveClosed(r) {
+			e.wait(r)
+		}
 		switch {
 		case !r.closed && e.hasClosed(r):
 			e.close(r)
-		case r.closed && e.isReportDue(r):
+		case r.waits && e.isReportDue(r):
+			e.askColleagues(r)
 			e.report(r)
 		}
 		if !r.passedOn && !e.Holds(r.referendum) {
@@ -184,18 +188,25 @@ func (e *Embargo) hasClosed(r *round) bool {
 	if e.office.Municipal() {
 		return e.Closed(r.referendum)
 	}
-	return !e.Clock().Before(e.LastPoll(r.referendum).Add(-api.MaxSkew)) && len(e.Open(r.referendum)) == 0
+	_, clear := e.allClears[r.referendum]
+	return clear || e.mayHaveClosed(r) && len(e.Open(r.referendum)) == 0
 }
 
-func (e *Embargo) hasReported(r *round, child int) bool {
-	return outbox.HasMajority(e.m, r.reports, child)
+func (e *Embargo) mayHaveClosed(r *round) bool {
+	return !e.Clock().Before(e.LastPoll(r.referendum).Add(-api.MaxSkew))
+}
+
+func (e *Embargo) wait(r *round) {
+	if !r.waits {
+		r.waits, r.reportedAt, r.answeredAt = true, e.Host.Now(), e.Host.Now()
+	}
 }
 
 func (e *Embargo) close(r *round) {
-	r.closed, r.answeredAt = true, e.Host.Now()
-	if r.signs {
-		e.keep(signed{r.referendum, e.self.Office}, e.SignedReport(r.referendum)[0])
-	}
+	r.closed = true
+	e.wait(r)
+	own := e.Signer.Statement(record.PurposeAllClear, record.AllClearBody(r.referendum))
+	e.keep(signed{r.referendum, e.self.Office}, own.Signatures[0])
 	e.report(r)
 	if e.office.Municipal() {
 		e.Advanced(r.referendum)
@@ -208,7 +219,7 @@ func (e *Embargo) isReportDue(r *round) bool {
 	if holds && !e.isPastHardStop(r) {
 		pause = timing.Pulse
 	}
-	return e.Host.Now() >= r.reportedAt+pause && (holds || !e.Sealed(r.referendum))
+	return e.Host.Now() >= r.reportedAt+pause && (holds || r.closed && !e.Sealed(r.referendum))
 }
 
 func (e *Embargo) isPastHardStop(r *round) bool {
@@ -217,15 +228,32 @@ func (e *Embargo) isPastHardStop(r *round) bool {
 
 // isUnanswered reports whether this office needs its parent for the all-clear, and has long been reporting to it in vain.
 func (e *Embargo) isUnanswered(r *round) bool {
-	return r.closed && !r.signs && e.Host.Now() >= r.answeredAt+parentSilence
+	return r.waits && !r.signs && e.Host.Now() >= r.answeredAt+parentSilence
 }
 
-// report tells the parent that all polls here have closed. Those who sign the all-clear tell each other, and the
+// askColleagues comes before a report is repeated. It shows them the reports that this replica lacks a
+// majority of, and its office's own if the parent does not answer, since they may have another route.
+func (e *Embargo) askColleagues(r *round) {
+	if !e.Holds(r.referendum) {
+		return
+	}
+	if !r.closed && e.mayHaveClosed(r) {
+		for _, id := range e.Open(r.referendum) {
+			child, _ := e.m.OfficeIndex(id)
+			e.tell(e.self.Office, e.message(topicClosed, signed{r.referendum, child}))
+		}
+	}
+	if !r.signs && r.answeredAt <= r.reportedAt {
+		e.tell(e.self.Office, e.message(topicClosed, signed{r.referendum, e.self.Office}))
+	}
+}
+
+// report asks the parent for the all-clear, and shows who here has closed. Those who sign the all-clear tell each other, and the
 // children, so that no round of messages is lost. The towns beneath an office that has failed get it from those above that.
 func (e *Embargo) report(r *round) {
 	r.reportedAt = e.Host.Now()
-	report := e.message(topicClosed, r.referendum)
-	if r.signs {
+	report := e.message(topicClosed, signed{r.referendum, e.self.Office})
+	if r.signs && r.closed {
 		e.tell(e.self.Office, report)
 		if e.Holds(r.referendum) {
 			e.tellChildren(r)
@@ -248,23 +276,27 @@ func (e *Embargo) passOn(r *round) {
 
 func (e *Embargo) tellChildren(r *round) {
 	for _, child := range e.office.Children {
-		e.tell(child, e.message(topicAnswer, r.referendum))
+		e.tell(child, e.answer(r.referendum))
 	}
 }
 
 // Show sends a referendum's all-clear to a holder's replica, ahead of a question for its share.
 func (e *Embargo) Show(to federation.ReplicaID, referendum int) {
 	if _, clear := e.allClears[referendum]; clear {
-		e.Host.Send(to, host.KindEmbargo, e.message(topicAnswer, referendum))
+		e.Host.Send(to, host.KindEmbargo, e.answer(referendum))
 	}
 }
 
-// message has the all-clear, or else the signatures that this replica has of its own office's.
-func (e *Embargo) message(t topic, referendum int) []byte {
-	if c, clear := e.allClears[referendum]; clear {
-		return message{t, referendum, c.Office, c.Signatures}.encode()
+// message has the all-clear, or else the signatures that this replica has of one report.
+func (e *Embargo) message(t topic, of signed) []byte {
+	if c, clear := e.allClears[of.referendum]; clear {
+		return message{t, of.referendum, c.Office, c.Signatures}.encode()
 	}
-	return message{t, referendum, e.self.Office, e.signatures[signed{referendum, e.self.Office}]}.encode()
+	return message{t, of.referendum, of.office, e.signatures[of]}.encode()
+}
+
+func (e *Embargo) answer(referendum int) []byte {
+	return e.message(topicAnswer, signed{referendum, e.self.Office})
 }
 
 func (e *Embargo) tell(office int, message []byte) {
@@ -281,7 +313,7 @@ func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 	if err != nil || m.referendum >= len(e.m.Referenda) {
 		return
 	}
-	e.takeSignatures(m)
+	e.TakeReport(m.signers, m.referendum, m.signatures)
 	r := e.find(m.referendum)
 	if r == nil {
 		return
@@ -292,24 +324,19 @@ func (e *Embargo) Peer(from federation.ReplicaID, body []byte) {
 	if m.topic != topicClosed || !e.m.Covers(e.self.Office, from.Office) {
 		return
 	}
-	repeated := r.reports[from]
-	if e.m.Offices[from.Office].Parent == e.self.Office && !repeated {
-		r.reports[from], e.lookAt = true, 0
+	if from.Office == e.self.Office {
+		if of := (signed{m.referendum, m.signers}); !e.Holds(m.referendum) || len(e.signatures[of]) > len(m.signatures) {
+			e.Host.Send(from, host.KindEmbargo, e.message(topicAnswer, of))
+		}
+		return
 	}
-	// An answer without signatures tells a child that has to wait that the all-clear will come this way.
+	repeated := r.askers[from]
+	r.askers[from] = true
+	e.wait(r)
+	// An answer without the all-clear tells a child that has to wait that it will come this way.
 	// An office that is cut off from above cannot promise that, and leaves its children to ask further up.
 	if r.closed && r.signs || !e.Holds(m.referendum) || repeated && !e.isUnanswered(r) {
-		e.Host.Send(from, host.KindEmbargo, e.message(topicAnswer, m.referendum))
-	}
-}
-
-// takeSignatures believes nobody's word, so it does not matter who has sent them.
-func (e *Embargo) takeSignatures(m message) {
-	of := signed{m.referendum, m.signers}
-	for _, signature := range m.signatures {
-		if e.lacks(of, signature) && record.IsAllClearOf(e.m, m.referendum, of.statement(signature)) && e.isTrue(of, signature) {
-			e.keep(of, signature)
-		}
+		e.Host.Send(from, host.KindEmbargo, e.answer(m.referendum))
 	}
 }
 
@@ -317,23 +344,19 @@ func (of signed) statement(signatures ...federation.ReplicaSignature) federation
 	return federation.Statement{Office: of.office, Body: record.AllClearBody(of.referendum), Signatures: signatures}
 }
 
-func (e *Embargo) isTrue(of signed, signature federation.ReplicaSignature) bool {
-	return e.m.CheckSigned(record.PurposeAllClear, of.statement(signature), nil) == nil
-}
-
 func (e *Embargo) lacks(of signed, signature federation.ReplicaSignature) bool {
-	_, clear := e.allClears[of.referendum]
-	return !clear && !slices.ContainsFunc(e.signatures[of], func(s federation.ReplicaSignature) bool { return s.Replica == signature.Replica })
+	return !slices.ContainsFunc(e.signatures[of], func(s federation.ReplicaSignature) bool { return s.Replica == signature.Replica })
 }
 
-// keep takes a true signature, and makes the all-clear once a majority has signed.
+// keep takes a true signature, and makes the all-clear once a majority of an office that can give it has signed.
 func (e *Embargo) keep(of signed, signature federation.ReplicaSignature) {
 	if !e.lacks(of, signature) {
 		return
 	}
-	e.signatures[of] = append(e.signatures[of], signature)
-	if len(e.signatures[of]) >= e.m.Offices[of.office].Majority() {
-		e.allClears[of.referendum], e.lookAt = allClear{of.statement(e.signatures[of]...), e.Clock()}, 0
+	e.signatures[of], e.lookAt = append(e.signatures[of], signature), 0
+	_, clear := e.allClears[of.referendum]
+	if s := of.statement(e.signatures[of]...); !clear && e.HasClosed(of.office, of.referendum) && record.IsAllClearOf(e.m, of.referendum, s) {
+		e.allClears[of.referendum] = allClear{s, e.Clock()}
 	}
 }
 

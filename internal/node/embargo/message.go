@@ -11,12 +11,12 @@ const version = 3
 type topic int
 
 const (
-	topicClosed topic = iota // to an office above: all polls at or beneath the sender have closed. It asks for the all-clear
+	topicClosed topic = iota // to an office above or a colleague: it asks for the all-clear, and a colleague for more signatures too
 	topicAnswer              // to anybody: nothing more
 	topics
 )
 
-// A message has the signatures of a referendum's all-clear that its sender passes on, which may be none.
+// A message has the signatures of one office's report that its sender passes on, which may be none.
 type message struct {
 	topic      topic
 	referendum int

@@ -77,7 +77,7 @@ func (l *Ledger) askedIfAtWork(from federation.ReplicaID, s subject) {
 		l.send(from, s.append([]byte{version, answer}))
 	}
 	if l.Led() && s.office == l.Self.Office {
-		l.send(from, objection(s, l.Embargo.SignedReport(s.referendum)))
+		l.send(from, objection(s, l.Embargo.Report(s.referendum)))
 	}
 }
 
