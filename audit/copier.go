@@ -30,7 +30,7 @@ func (c copier) finish(ctx context.Context, _ map[place]*record.Book) {
 
 func (c copier) visitParent(ctx context.Context, office int) {
 	for _, seal := range c.soundSeals(office, anySeal) {
-		_, slots := read(ctx, c.walker, office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
+		_, slots := read(ctx, c.walker, office, stampedFillings(seal))
 		_, conflicts := c.conflicts(ctx, seal)
 		_ = c.checkSigned(ctx, seal, nil) // what it proves is for the audit to say
 		c.settle(seal, errors.Join(slots, conflicts))

@@ -230,11 +230,11 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 	if later := book.Len() - inForce.Len() - 1; later > 0 {
 		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
 	}
-	if err := cmp.Or(a.checkRegisters(seal.Seal, inForce), a.checkExcused(seal.Seal, inForce, book.LastCertificate())); err != nil {
+	if err := a.checkExcused(seal.Seal, inForce, book.LastCertificate()); err != nil {
 		a.fail(at, invalidError{err})
 		return
 	}
-	if err := a.requireSplits(seal.Seal, inForce); err != nil {
+	if err := cmp.Or(a.checkRegisters(seal.Seal, inForce), a.requireSplits(seal.Seal, inForce)); err != nil {
 		a.fail(at, err)
 		return
 	}
@@ -252,16 +252,24 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 	}
 }
 
-// checkRegisters holds the returns that a result rests on against the logs that it counts. No office has checked one that passed it by.
-func (a auditor) checkRegisters(seal *record.Seal, inForce *record.Book) error {
-	for _, r := range inForce.Unchecked(seal) {
-		if register, known := a.register(place{r.Town.Office, seal.Referendum}); known {
-			if err := inForce.CheckWithinRegister(r, register); err != nil {
-				return fmt.Errorf("it counts a return although %w", err)
-			}
+// checkRegisters holds every return that a result rests on against the log that it counts, whichever book shows the return.
+// If a town's orders after the close are not known, its seal must be enough to bear the return out.
+func (a auditor) checkRegisters(seal *record.Seal, inForce *record.Book) (unknown error) {
+	for _, town := range inForce.Towns(inForce.Office) {
+		r, at := inForce.Settled(town), place{town.Office, seal.Referendum}
+		if _, failed := seal.GapOver(a.manifest, town.Office); r == nil || failed || !a.selected(town.Office) || a.seals[at].seal == nil {
+			continue
+		}
+		register, known := a.register(at)
+		switch err := inForce.CheckWithinRegister(r, register); {
+		case err == nil:
+		case known:
+			return invalid("it counts a return although %v", err)
+		default:
+			unknown = fmt.Errorf("%w: the return of %s goes beyond its seal, and the orders after its close are not known", api.ErrUnreachable, town.ID(a.manifest))
 		}
 	}
-	return nil
+	return unknown
 }
 
 // checkExcused holds each town that a certificate, which may be nil, goes without against the log of its office.
@@ -279,14 +287,19 @@ func (a auditor) checkExcused(seal *record.Seal, inForce *record.Book, c *record
 	return nil
 }
 
-// register returns what a municipal office's log says, if that and its orders after the close have been recounted.
+// register returns what a municipal office's log says, and whether that and its orders after the close have been recounted.
+// If not, it gives what any seal says.
 func (a auditor) register(at place) (record.Register, bool) {
 	late, known := a.report.Late[at.referendum][at.office]
-	if !known {
+	seal := a.seals[at].seal
+	if seal == nil {
 		return record.Register{}, false
 	}
-	seal := a.seals[at].seal
-	return record.Register{Paper: seal.Paper + late.Paper, ByTown: a.provedSplit(at), Tokens: seal.Tokens, Withdrawn: seal.Withdrawn > 0}, true
+	register := record.Register{Paper: seal.Paper + late.Paper, Tokens: seal.Tokens, Withdrawn: seal.Withdrawn > 0}
+	if known {
+		register.ByTown = a.provedSplit(at)
+	}
+	return register, known
 }
 
 // Paper returns the paper ballots that go with a seal. It reports false if they could not be read, or are wrong.

@@ -116,6 +116,10 @@ func TestTheAuditOfPaperFindsEachForgery(t *testing.T) {
 		"its returns would have 62": func(v paperVote) {
 			v.file(rt.Via(rt.Uncounted(v.Federation, "H", 6, ""), province), rt.PaperCount(v.Federation, "A", 56, 0, 0))
 		},
+		"although it cannot be filed: B has 5": func(v paperVote) {
+			v.file(rt.Uncounted(v.Federation, "B", 9, ""))
+			v.published(village).Book = nil
+		},
 		"which B does not have": func(v paperVote) {
 			v.file(rt.Uncounted(v.Federation, "B", 6, "A"))
 			v.published(village).Book = nil
@@ -308,5 +312,23 @@ func TestTheAuditOfPaperJudgesMixedBallots(t *testing.T) {
 				t.Errorf("it is %s", ground)
 			}
 		})
+	}
+}
+
+// The town's seal has nobody on paper, so its return rests wholly on the orders after the close.
+func TestTheAuditOfPaperMissesTheOrdersThatAReturnRestsOn(t *testing.T) {
+	t.Parallel()
+	f, desk := deskFederation(), rt.NewDesk(deskFederation(), 0, 0)
+	n := deskDay{late: [2][]*record.Order{{desk.Cancellation(35, record.Cancellation{Cause: record.Paper})}}}.publish(t)
+	n.File(rt.Returned(f, rt.Uncounted(f, "A", 1, "")))
+	dir := archiveDir(t, filepath.Join("..", "papers", "incomplete, without late orders"))
+	must.Get(audit.Download(t.Context(), n.Client(), dir, audit.Options{}))
+	if report := recount(t, must.Get(audit.OpenArchive(dir))); len(report.Findings) > 0 {
+		t.Fatalf("with the orders, found %q", report.Findings)
+	}
+	must.Do(os.RemoveAll(filepath.Join(dir, "offices", "A", "referenda", "rail", "late-orders")))
+	report := recount(t, must.Get(audit.OpenArchive(dir)))
+	if len(report.Findings) != 1 || !strings.Contains(report.Findings[0].Detail, "goes beyond its seal") {
+		t.Errorf("found %q", report.Findings)
 	}
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"referendum/api"
@@ -117,10 +118,25 @@ func (a auditor) visitParent(ctx context.Context, office int) {
 	}
 }
 
+// stampedFillings reads a sealed parent's slots. The seal covers no declaration's stamp, so a copy with a false one is a damaged copy.
+func stampedFillings(seal *record.SignedSeal) func(api.Reader) ([]record.Filling, error) {
+	return func(r api.Reader) ([]record.Filling, error) {
+		fillings, err := r.SealedFillings(seal.Seal)
+		for _, f := range fillings {
+			if d := f.Declaration; d != nil && d.NeedsStamp(r.Manifest, seal.Office) {
+				if _, err := d.Stamped(r.Manifest, seal.Office, nil); err != nil {
+					return nil, fmt.Errorf("the declaration in the slot of %s: %w", r.Manifest.Offices[d.Office].ID, err)
+				}
+			}
+		}
+		return fillings, err
+	}
+}
+
 // checkSlots adds up the children's signed seals again. The manifest, not the
 // parent, says who the children are, so each counts exactly once.
 func (a auditor) checkSlots(ctx context.Context, seal *record.SignedSeal) error {
-	fillings, err := read(ctx, a.walker, seal.Office, func(r api.Reader) ([]record.Filling, error) { return r.SealedFillings(seal.Seal) })
+	fillings, err := read(ctx, a.walker, seal.Office, stampedFillings(seal))
 	if err != nil {
 		return err
 	}

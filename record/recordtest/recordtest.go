@@ -33,6 +33,9 @@ func Failed(f *federationtest.Federation, referendum, office int, reason string)
 	for i := 0; !d.Complete(); i++ {
 		d = must.Get(d, d.Sign(f.Manifest, &f.Officials[f.Manifest.Offices[office].Parent][i]))
 	}
+	if parent := f.Manifest.Offices[office].Parent; d.NeedsStamp(f.Manifest, parent) {
+		Stamp(f, &d.Document, parent, f.Manifest.Offices[parent].Keepers[0], 0)
+	}
 	return record.Filling{Declaration: d}
 }
 

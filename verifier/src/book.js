@@ -1,6 +1,6 @@
 // An office's book of returns, and what it adds up to: "Paper" in docs/formats.md.
 import { decide, decides, leftOut, standingOf } from "./decision.js";
-import { Missing, must } from "./fault.js";
+import { holds, Missing, must } from "./fault.js";
 import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
 import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
@@ -16,7 +16,7 @@ import { decode, hex } from "./wire.js";
 /** @typedef {import("./filing.js").Town} Town */
 /** @typedef {import("./manifest.js").Office} Office */
 /** @typedef {import("./seal.js").Seal} Seal */
-/** @typedef {{paper: number, tokens: number, withdrawn: boolean, byTown?: number[]}} Register What a municipal office's log says. */
+/** @typedef {{paper: number, tokens: number, withdrawn: boolean, byTown?: number[], sealOnly?: boolean}} Register What a municipal office's log says, or its seal alone if the later orders are not known. */
 
 const page = 256;
 
@@ -241,7 +241,7 @@ export class Book {
    */
   checkRegister(made, { paper, tokens, withdrawn, byTown }, passedBy = false) {
     must(!withdrawn || made.withdrawn || (passedBy && made.version === 1), "it took a return although the vote was withdrawn");
-    const quotesWithdrawal = !made.withdrawn || (passedBy ? !withdrawn || made.logged === paper : withdrawn);
+    const quotesWithdrawal = !made.withdrawn || (passedBy ? !withdrawn || made.logged === paper || made.handedTo === made.town.office : withdrawn);
     must(made.logged <= paper && quotesWithdrawal, "a return misquotes its office's log");
     const towns = this.townsOf(made.town.office).filter(({ electorate }) => electorate > 0 || made.version > 1);
     const all = towns.flatMap((town) => (town === made.town ? made : (this.standing(town) ?? [])));
@@ -253,15 +253,19 @@ export class Book {
   }
 
   /**
-   * Holds each return that counts, and has passed by an office that counts, against that office's log.
+   * Holds each return that counts against the log of its office, if that counts too.
    * @param {Seal} seal
    * @param {Map<Office, Register | undefined>} registers
    */
-  checkPassedBy(seal, registers) {
+  checkRegisters(seal, registers) {
+    let unknown;
     for (const town of this.townsOf(this.office)) {
       const [made, register] = [this.settled(town), registers.get(town.office)];
-      if (made && register && made.handedTo !== town.office && !seal.gaps.some((gap) => within(town.office, gap))) this.checkRegister(made, register, true);
+      if (!made || !register || seal.gaps.some((gap) => within(town.office, gap))) continue;
+      if (!register.sealOnly) this.checkRegister(made, register, true);
+      else if (!holds(() => this.checkRegister(made, register, true))) unknown = town;
     }
+    if (unknown) throw new Missing(`a return of ${unknown.office.id} goes beyond its seal, and the orders after its close are not known`);
   }
 
   /**
@@ -274,7 +278,7 @@ export class Book {
     const { book } = this.certified;
     for (const { office, electorate } of book.owing(seal)) {
       const register = registers.get(office);
-      if (!register || register.withdrawn) continue;
+      if (!register || register.sealOnly || register.withdrawn) continue;
       must(!(this.rules.referendum.paperCloses && electorate > 0) && register.paper <= book.sum(office).registered, "a result was certified without a town's paper");
     }
   }

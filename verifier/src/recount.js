@@ -121,7 +121,7 @@ function checkOnlySeal(part, seal) {
 const booksBeneath = ({ children }) => children.flatMap((child) => [...(child.book ? [child.book] : []), ...booksBeneath(child)]);
 
 /** @param {Part} part */
-const registerOf = ({ seal, late, byTown }) => seal && late && { paper: seal.paper + late.paper, byTown, tokens: seal.tokens, withdrawn: seal.withdrawn > 0 };
+const registerOf = ({ seal, late, byTown }) => seal && { sealOnly: !late, paper: seal.paper + (late?.paper ?? 0), byTown, tokens: seal.tokens, withdrawn: seal.withdrawn > 0 };
 
 class Walk {
   /** @type {Finding[]} */
@@ -232,7 +232,7 @@ class Walk {
     const rules = this.filings.get(part.referendum) ?? new Filings(this.m, part.referendum);
     this.filings.set(part.referendum, rules);
     const [book, folder] = [new Book(rules, part.office), this.folderOf(part)];
-    if (this.m.lodging && (part.seal || folder.has("paper"))) book.read(folder, part.seal, registerOf(part));
+    if (this.m.lodging && (part.seal || folder.has("paper"))) book.read(folder, part.seal, part.late && registerOf(part));
     const beneath = new Map(booksBeneath(part).map((other) => [other.office, { filings: other.filings, hashes: new Set(other.filings.map(({ hash }) => hash)) }]));
     for (const { made, hash } of book.filings) {
       const first = made && beneath.get(made.handedTo);
@@ -244,7 +244,7 @@ class Walk {
     if (part.seal && part.office === part.referendum.district) {
       const parts = this.parts.filter(({ referendum }) => referendum === part.referendum);
       const registers = new Map(parts.map((other) => [other.office, registerOf(other)]));
-      (book.certified?.book ?? book).checkPassedBy(part.seal, registers);
+      (book.certified?.book ?? book).checkRegisters(part.seal, registers);
       book.checkExcused(part.seal, registers);
       requireSplits(parts, (book.certified?.book ?? book).filings);
     }

@@ -35,6 +35,12 @@ function statedBy(m, { taker, signers, unstamped, stamp }) {
   });
 }
 
+/** @type {(m: Manifest, taken: Taken) => boolean} */
+const needsStamp = (m, { taker }) => m.version >= 6 && taker.keepers.length > 0;
+
+/** @type {(m: Manifest, taken: Taken) => void} */
+export const checkStamped = (m, taken) => void (needsStamp(m, taken) && statedBy(m, taken));
+
 /**
  * A document that a replaced key has signed needs a stamp from before that replacement.
  * @param {Manifest} m
@@ -48,6 +54,6 @@ export function checkSignedInTime(m, taken) {
     keys[seat] = key;
     return signing.includes(old);
   });
-  if (first < 0 || m.version < 6 || taker.keepers.length === 0 || holds(() => statedBy(m, taken) <= first)) return;
+  if (first < 0 || !needsStamp(m, taken) || holds(() => statedBy(m, taken) <= first)) return;
   throw new NotSeated(`it is signed by a replaced official of ${signers.id}, and no keeper of ${taker.id} stamped it before that replacement`);
 }

@@ -3,7 +3,7 @@ import { seatedKeys } from "./board.js";
 import { digest, signed } from "./crypto.js";
 import { must } from "./fault.js";
 import { ascending } from "./lists.js";
-import { checkSignedInTime, decodeStamp } from "./stamp.js";
+import { checkSignedInTime, checkStamped, decodeStamp } from "./stamp.js";
 import { fromBase64, hex, linesOf, plainText } from "./wire.js";
 
 /** @typedef {import("./manifest.js").Manifest} Manifest */
@@ -99,7 +99,9 @@ export class Document extends Lines {
     must(officials.length >= enough && ascending(officials), "it lacks two officials' signatures in ascending order");
     if ("index" in signers) {
       const signedBy = officials.map((seat) => keys[seat]);
-      checkSignedInTime(m, { taker: this.taker, signers, signedBy, unstamped, stamp });
+      const taken = { taker: this.taker, signers, signedBy, unstamped, stamp };
+      checkSignedInTime(m, taken);
+      if (purpose === "failure") checkStamped(m, taken); // no signed root covers a declaration's stamp
     }
     return body;
   }

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sha256 } from "../src/crypto.js";
+import { version } from "./federation.js";
 import { bothSay, flipped, written } from "./programs.js";
 import { publish } from "./publish.js";
 import { Shuffle } from "./shuffle.js";
@@ -25,6 +26,16 @@ for (const [path, content] of files) {
     else assert.match(bothSay(written(t, rest), 3), new RegExp(`missing: office ${office}`));
   });
 }
+
+test("a declaration's stamp is changed or missing", { skip: version < 6 }, (t) => {
+  const path = "offices/MID/referenda/rail/slots";
+  const slots = Buffer.from(files.get(path) ?? assert.fail());
+  const at = slots.indexOf("\nstamp ") + 100;
+  slots.write(slots.toString("latin1", at, at + 1) === "A" ? "B" : "A", at);
+  for (const altered of [new Map(files).set(path, slots), publish({ stamped: null })]) {
+    assert.match(bothSay(written(t, altered), 2), /wrong: office MID/);
+  }
+});
 
 test("another office's file is refused", (t) => {
   for (const path of ["roll", "verdicts", "referenda/rail/seal", "referenda/rail/checkpoint"]) {

@@ -63,7 +63,7 @@ test("a new key signs the replacement of an official", (t) => {
 });
 
 test("a declaration of a replaced official needs a stamp from before the replacement", (t) => {
-  for (const stamped of [undefined, 1]) {
+  for (const stamped of [null, 1]) {
     const files = publish({ stamped }).set(`offices/${parent.id}/officials`, loggedBoards()).set("amendments", amendments([0, 1], parent));
     assert.match(bothSay(written(t, files), 2), /no keeper of MID stamped it/);
   }

@@ -23,7 +23,7 @@ import { bytes, cat, list } from "./wire.js";
  * @property {Record<string, (lines: string[]) => string[]>} [slots] Changes a parent's slot lines, before it adds them up.
  * @property {number[]} [signers] Of TOWN's seal.
  * @property {number[]} [officials] Who declare ISLE failed.
- * @property {number} [stamped] How many replacements the stamp of their declaration states, if it has one.
+ * @property {number | null} [stamped] How many replacements the stamp of their declaration states, by default none. With null it has no stamp.
  * @property {(body: string) => string} [declaration]
  * @property {Buffer[]} [conflicts] At MID.
  * @property {Buffer[]} [signed] What else a replica of TOWN holds.
@@ -165,9 +165,10 @@ class Publisher {
 
   /** @param {Buffer} text A declaration that MID has taken from its own officials. */
   stampLine(text) {
-    if (this.story.stamped === undefined) return "";
+    const { stamped = 0 } = this.story;
+    if (stamped === null || m.version < 6) return "";
     const { index, keepers } = signer.office("MID");
-    const batch = cat(u8(1), u32(index), u32(index), u8(this.story.stamped), u16(1), rootOf([text]));
+    const batch = cat(u8(1), u32(index), u32(index), u8(stamped), u16(1), rootOf([text]));
     return `stamp ${cat(signer.statement(m.offices[keepers[0]], "stamp", batch), u16(0), u8(0)).toString("base64")}\n`;
   }
 
