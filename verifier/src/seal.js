@@ -45,7 +45,7 @@ export const addedOf = ({ roll }) => roll.newcomers + roll.moved_in;
 const apartKeys = [0, 2, 4, 6, 6].map((count) => ["no-answer", "not-served", "paper", "uncounted", "lodged", "spoilt"].slice(0, count));
 
 /** @param {Manifest} m */
-const sealVersionOf = (m) => (m.lodging ? m.version - 1 : runVersionOf(m));
+const sealVersionOf = (m) => (m.lodging ? Math.min(m.version, 6) - 1 : runVersionOf(m));
 
 /** @param {Total} total It gives its numbers in the order of a seal. */
 const numbersOf = ({ tokens, counts, noAnswer, notServed, paper, uncounted, lodged, spoilt, dropped, voided, roll, cutShort, weighed, nonVoters }) =>

@@ -40,7 +40,7 @@ export const honestRuns = [new Shuffle({ term: 1, first: 0, absent: [3], missing
  * @param {number[]} total Its numbers from the tokens on, in the order of a seal.
  */
 export const sealText = (id, entries, [tokens, ...rest]) =>
-  `referendum seal v${Math.max(1, version - 1)}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
+  `referendum seal v${Math.max(1, Math.min(version, 6) - 1)}\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nsize ${entries.length}\n` +
   `root ${hex(rootOf(entries))}\nelectorate ${electorates[id]}\ntokens ${tokens}\ncounts ${rest.slice(0, optionCount).join(" ")}\n` +
   (version >= 3 ? `no-answer ${rest[optionCount] ?? 0}\nnot-served ${rest[optionCount + 1] ?? 0}\n` : "") +
   (version >= 4 ? `paper ${rest[optionCount + 2] ?? 0}\nuncounted ${rest[optionCount + 3] ?? 0}\n` : "") +
