@@ -77,5 +77,6 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	report.endLapsedCertificates(w.manifest)
 	return report, w.addTest(ctx, w.recountTest)
 }

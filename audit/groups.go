@@ -11,6 +11,26 @@ type GroupOutcome struct {
 	Certified bool `json:"certified"`
 }
 
+// endLapsedCertificates applies [record.Canvass.Given] to each tie-break whose texts were read too.
+func (r *Report) endLapsedCertificates(m *federation.Manifest) {
+	decisions := map[int]record.Decision{}
+	for _, seal := range r.Seals {
+		if paper, known := r.Paper(seal.Seal); known && seal.Office == m.Referenda[seal.Referendum].District {
+			decisions[seal.Referendum] = paper.Decide(m, seal.Seal)
+		}
+	}
+	for at, paper := range r.papers {
+		group, _, _ := m.GroupOf(at.referendum)
+		if !paper.RestsOnTexts() {
+			continue
+		}
+		initiative, counter := decisions[group.Referenda()[federation.Initiative]], decisions[group.Referenda()[federation.CounterProposal]]
+		if now := paper.Given(initiative, counter); initiative.Binding && counter.Binding && !now.Certified {
+			r.papers[at] = Paper{Canvass: now}
+		}
+	}
+}
+
 // Groups returns the outcome of each such group, by id.
 func (r *Report) Groups(m *federation.Manifest) map[string]GroupOutcome {
 	decisions, certified := map[int]record.Decision{}, map[int]bool{}

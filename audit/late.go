@@ -104,6 +104,7 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool
 	at := place{o.office, c.seal.Referendum}
 	listed, known := o.readLateOrders(ctx, at)
 	c.entitlements.Close()
+	c.changes.LateCancelled = map[record.Cause]int{}
 	var unfit, claimed, taken int
 	for _, late := range listed {
 		claimed += late.Cards
@@ -115,6 +116,9 @@ func (o *municipal) checkLateOrders(ctx context.Context, c *recount) (known bool
 		o.checkSigners(at, &order.Document)
 		if ended := c.entitlements.Apply(order); order.Register != nil {
 			taken += len(ended)
+		}
+		if cancel := order.Cancel; cancel != nil && cancel.Cause != record.Paper && cancel.Cause != record.Moved { // which Late counts
+			c.changes.LateCancelled[cancel.Cause]++
 		}
 		c.noteMove(order, true)
 		c.noteExtension(order)

@@ -50,6 +50,7 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 	case err != nil:
 		o.fail(place{o.office, seal.Referendum}, errNoOrdersForVoided)
 	case knowsOrders:
+		o.noteVoided(place{o.office, seal.Referendum}, count.voided())
 		o.checkSplit(ctx, count)
 	}
 	if count.changes.any() {

@@ -234,7 +234,7 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 		a.fail(at, invalidError{err})
 		return
 	}
-	if err := cmp.Or(a.checkRegisters(seal.Seal, inForce), a.requireSplits(seal.Seal, inForce)); err != nil {
+	if err := cmp.Or(a.checkRegisters(seal.Seal, inForce), a.checkStatedDropped(seal.Seal, book.LastCertificate()), a.requireSplits(seal.Seal, inForce)); err != nil {
 		a.fail(at, err)
 		return
 	}

@@ -104,22 +104,27 @@ func (c *recount) finish() error {
 	return nil
 }
 
+// voided counts the voters whom a box below its floor lists as not served, and whose online vote a late order has ended.
+func (c *recount) voided() (voters uint64) {
+	for place := range c.listed {
+		if c.seal.Tokens == 0 && !c.entitlements.Entitled(place) {
+			voters++
+		}
+	}
+	return voters
+}
+
 // checkDropped makes sure that the seal hides no dropped ballot, and nobody who was not served. Only an order from after the close
 // can take a listed voter off those counts, so it is called once those have been applied. That the seal
 // gives no more dropped ballots than the pool held was checked with the log.
 func (c *recount) checkDropped() error {
-	var dropped, voided uint64
+	var dropped uint64
 	for _, place := range c.held {
 		if c.entitlements.Entitled(place) {
 			dropped++
 		}
 	}
-	for place := range c.listed {
-		if !c.entitlements.Entitled(place) {
-			voided++
-		}
-	}
-	switch {
+	switch voided := c.voided(); {
 	case c.seal.Dropped < dropped:
 		return invalid("the seal says that %d ballots were dropped below the floor, but the log and the later orders leave %d", c.seal.Dropped, dropped)
 	case c.seal.Voided > voided:

@@ -32,6 +32,8 @@ type Report struct {
 	KeptOut map[int]map[int]uint64
 	// Late counts likewise what orders have done after the close. It lacks the offices that owe a record of them and showed none.
 	Late map[int]map[int]record.Amended
+	// Voided has, by referendum, the towns whose late orders are known; see [record.DroppedMayGiveWay].
+	Voided map[int]record.Voided
 
 	Ballots, Batches, Blames int64
 	Bytes                    int64         // read from the source

@@ -123,10 +123,12 @@ type Changes struct {
 	Roll  record.RollChanges `json:"roll,omitzero"`
 	// Late counts what orders did after the close. All the above are from before it, except for extensions of the paper polls.
 	Late record.Amended `json:"late,omitzero"`
+	// LateCancelled counts the credentials that were cancelled after the close, by each cause but paper and a move.
+	LateCancelled map[record.Cause]int `json:"late_cancelled,omitempty"`
 }
 
 func (c *Changes) any() bool {
-	return len(c.Cancelled)+len(c.Extensions)+c.Cards > 0 || c.Withdrawn != "" || !c.Roll.IsZero() || !c.Late.IsZero()
+	return len(c.Cancelled)+len(c.LateCancelled)+len(c.Extensions)+c.Cards > 0 || c.Withdrawn != "" || !c.Roll.IsZero() || !c.Late.IsZero()
 }
 
 // An Extension is one order that moved the closing time.

@@ -34,6 +34,9 @@ type Book struct {
 	leaves  []merkle.Hash
 	index   map[merkle.Hash]int // by the document's hash
 	returns map[Town][]*Return  // by ascending revision
+
+	known      *Certificate // see [Book.KnowVoided]
+	olderRules bool         // see [Book.underOlderRules]
 }
 
 // NewBook returns an empty book.

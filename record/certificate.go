@@ -17,8 +17,12 @@ const (
 
 	droppedBelowFloor, droppedIn = "dropped-below-floor", "dropped-in"
 
-	// CertificateVersion is that of a new certificate. It is the first that weighs dropped ballots, and that knows of a plurality.
-	CertificateVersion = 3
+	// CertificateVersion is that of a new certificate.
+	CertificateVersion = 4
+	// droppedVersion is the first that weighs dropped ballots, and that knows of a plurality.
+	droppedVersion = 3
+	// lateOrdersVersion is the first that allows for the orders after a seal, and that can set a withdrawn tie-break aside.
+	lateOrdersVersion = 4
 )
 
 // A Certificate is the word of a district's officials that one seal and one book give the legal result.
@@ -53,8 +57,8 @@ func (b *Book) Certify(seal *SignedSeal, reason string) (*Certificate, error) {
 }
 
 // CertifyNeedless is [Book.Certify] for a tie-break on which no adoption depends; see [TieBreakMatters]. If unopened ballots
-// could turn it, the certificate has its figures and the outcome NotNeeded. No adoption ever rests on such a certificate, so it
-// needs no proof: should a recount carry both texts, their group awaits those ballots, and the tie-break is certified again.
+// or a withdrawal leave it without an outcome, the certificate has its figures and the outcome NotNeeded. No adoption ever
+// rests on such a certificate, so it needs no proof: should a recount carry both texts, it lapses; see [Canvass.Given].
 func (b *Book) CertifyNeedless(seal *SignedSeal, reason string) (*Certificate, error) {
 	return b.certifyAnew(seal, Certificate{Reason: reason, Outcome: NotNeeded})
 }
@@ -65,22 +69,29 @@ func (b *Book) certifyAnew(seal *SignedSeal, wish Certificate) (*Certificate, er
 			return nil, cannotFile("only the seals at and beneath %s tell how many ballots were dropped below the floor there, and they could not all be read", b.m.Offices[slot.Office].ID)
 		}
 	}
-	wish.Version = CertificateVersion
+	word := cmp.Or(b.known, Voided(nil).word(b.m, seal.Seal))
+	wish.Version, wish.Dropped, wish.DroppedIn = CertificateVersion, word.Dropped, word.DroppedIn
 	return b.certify(seal, wish)
 }
 
 // certify takes from the wish what officials may choose: the version, the reason, and whether a tie-break
 // is not needed. It also takes the dropped ballots from there, as far as the seal does not tell them.
 func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error) {
+	if wish.Version < lateOrdersVersion {
+		b = b.underOlderRules()
+	}
 	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version, Dropped: wish.Dropped, DroppedIn: wish.DroppedIn}), wish.Reason, wish.Version == 1
 	d := canvass.Decide(m, seal.Seal)
+	needless := wish.Outcome == NotNeeded && wish.Version >= droppedVersion && m.IsTieBreak(b.Referendum)
 	if d.Withdrawn {
-		if _, mayHold := b.NextToCount(seal.Seal); version1 || !mayHold || seal.WithdrawnEverywhere(m) || d.IsVoid() && wish.Version >= CertificateVersion {
+		_, mayHold := b.NextToCount(seal.Seal)
+		isVoid := version1 || !mayHold || d.IsVoid() && wish.Version >= droppedVersion
+		if seal.WithdrawnEverywhere(m) || isVoid && (!needless || b.olderRules) {
 			return nil, b.whyVoid(seal.Seal)
 		}
 		d.Withdrawn, d.PaperCouldChange = false, true
 	}
-	d.Needless = d.PaperCouldChange && wish.Outcome == NotNeeded && wish.Version >= CertificateVersion && m.IsTieBreak(b.Referendum)
+	d.Needless = d.PaperCouldChange && needless
 	if err := b.checkUndisputed(); err != nil {
 		return nil, cannotFile("%v", err)
 	}
@@ -183,7 +194,7 @@ func (b *Book) checkComplete(s *Seal) error {
 	for _, slot := range slices.Concat(s.Areas, s.Slots) {
 		registered := c.Sums[slot.Office].Registered - c.failedUnder(b.m, s, slot.Office).Registered
 		typed := slices.ContainsFunc(unchecked, func(r *Return) bool { return b.m.Covers(slot.Office, r.Town.Office) })
-		if typed && registered > slot.Paper && !HasPaperPolls(b.m, b.Referendum) {
+		if (typed || !b.olderRules) && registered > slot.Paper && !HasPaperPolls(b.m, b.Referendum) {
 			return cannotFile("%s has %d residents registered for paper, but the returns of its towns have %d", b.m.Offices[slot.Office].ID, slot.Paper, registered)
 		}
 	}
@@ -214,7 +225,7 @@ func newCertificate(m *federation.Manifest, c Certificate) (*Certificate, error)
 	if m.IsTest(c.Referendum) {
 		return nil, malformed("the test has no result to certify")
 	}
-	if c.Version < CertificateVersion && (countsDropped(m) || c.Dropped > 0 || c.DroppedIn != nil || c.Leaders != 0) {
+	if c.Version < droppedVersion && (countsDropped(m) || c.Dropped > 0 || c.DroppedIn != nil || c.Leaders != 0) {
 		return nil, malformed("a certificate of version %d cannot state this result", c.Version)
 	}
 	body := appendFilings(fmt.Appendf(heading(m, versioned(certificateLabel, c.Version), c.Referendum, c.Office), "seal %x\n", c.Seal[:]), c.Size, c.Root)

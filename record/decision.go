@@ -44,7 +44,7 @@ type Decision struct {
 	CouldChange, GapsCouldChange, NotServedCouldChange, PaperCouldChange bool
 	// Undecided says that the ballots which were dropped below the floor could turn the outcome, whatever is still to be counted.
 	Undecided bool
-	// Needless says that officials have certified a tie-break without opening the ballots that could turn it.
+	// Needless says that officials have certified a tie-break as not needed, and that this is why it has no outcome here.
 	Needless bool
 	// Withdrawn says that the vote was withdrawn at every office that has sealed, or at some while the
 	// voters left out could have changed the district's outcome.
@@ -90,10 +90,10 @@ func (d Decision) IsVoid() bool { return d.Withdrawn && !d.MayHold }
 // be, so the question is undecided for good. Nor has a withdrawn vote an outcome.
 func (d Decision) Stated() (passed *bool, ground string) {
 	switch {
-	case d.IsVoid():
-		return nil, WasWithdrawn
 	case d.Needless:
 		return nil, NotNeeded
+	case d.IsVoid():
+		return nil, WasWithdrawn
 	case d.awaitsPaper():
 		return nil, AwaitsPaper
 	case d.Undecided:
@@ -133,7 +133,7 @@ func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
 	case !d.Passed: // too low a turnout is no reason if enough ballots were cast
 		d.Ground = p.decide(supposition{who: dropped, option: spoiling}).Ground
 	}
-	d.Needless = c.certificate != nil && c.certificate.Outcome == NotNeeded
+	d.Needless = c.RestsOnTexts() && (d.Binding || d.PaperCouldChange && !d.Withdrawn)
 	return d
 }
 

@@ -194,7 +194,7 @@ func (b *Book) MustCount(seal *Seal) (Town, bool) {
 	if b.Office != b.m.Referenda[b.Referendum].District || b.m.IsTieBreak(b.Referendum) || b.checkAllIn(seal) != nil {
 		return Town{}, false
 	}
-	if _, ground := b.ended().Decide(b.m, seal).Stated(); ground != AwaitsPaper {
+	if _, ground := b.Decide(seal).Stated(); ground != AwaitsPaper {
 		return Town{}, false
 	}
 	return b.NextToCount(seal)

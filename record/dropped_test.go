@@ -163,7 +163,7 @@ func TestACertificateOfAnEarlierReleaseStandsUntilTheNext(t *testing.T) {
 	t.Parallel()
 	v := newThreeTowns(federation.LodgingVersion, federation.Rule{})
 	seal, b := v.seal(counted(14, 16, 0, 0), counted(0, 0, 0, 0), missedFloor(v.Manifest, 11)), v.book()
-	for version, want := range []string{2: "outvoted", 3: record.IsUndecided} {
+	for version, want := range []string{2: "outvoted", 3: record.IsUndecided, 4: record.IsUndecided} {
 		if want == "" {
 			continue
 		}
@@ -171,7 +171,7 @@ func TestACertificateOfAnEarlierReleaseStandsUntilTheNext(t *testing.T) {
 		must.Do(b.Add(filing))
 		_, canvass, err := b.InForce(seal)
 		d := canvass.Decide(v.Manifest, seal.Seal)
-		if _, ground := d.Stated(); err != nil || ground != want || !d.CouldChange || filing.Outdated() != (version == 2) {
+		if _, ground := d.Stated(); err != nil || ground != want || !d.CouldChange || filing.Outdated() != (version < 4) {
 			t.Errorf("version %d: %s, %v", version, ground, err)
 		}
 	}

@@ -49,7 +49,7 @@ type AreaDropped struct {
 // droppedInAreas returns what a certificate must say of the areas whose own line in the seal may not tell.
 func (c Canvass) droppedInAreas(m *federation.Manifest, s *Seal) (all []AreaDropped) {
 	for _, area := range m.Referenda[s.Referendum].Rule.Areas {
-		if countsDropped(m) || m.Offices[area.Office].Municipal() {
+		if countsDropped(m) || m.Offices[area.Office].Municipal() && (c.olderRules || !DroppedMayGiveWay(m, s.Referendum)) {
 			continue
 		}
 		if n := c.Turnout(m, s, area.Office).Dropped; n > 0 {
@@ -59,26 +59,27 @@ func (c Canvass) droppedInAreas(m *federation.Manifest, s *Seal) (all []AreaDrop
 	return all
 }
 
-// dropped returns the ballots that are taken as dropped at an office. Where neither
-// the seals nor a certificate give their number, it is the most that there can be.
-func (c Canvass) dropped(m *federation.Manifest, s *Seal, office int) uint64 {
+// DroppedAt returns the ballots that are taken as dropped at an office. Where the seals do not give their
+// number, exact is false. It is then what the certificate states, or else the most that there can be.
+func (c Canvass) DroppedAt(m *federation.Manifest, s *Seal, office int) (ballots uint64, exact bool) {
 	most, exact := s.DroppedAt(m, office)
+	exact = exact && (most == 0 || c.olderRules || !DroppedMayGiveWay(m, s.Referendum))
 	q := &m.Referenda[s.Referendum]
 	switch {
-	case c.certificate == nil:
-		return most
-	case c.certificate.Version < CertificateVersion: // it stands as it was made
-		return 0
-	case exact:
-		return most
-	case office == q.District:
-		return min(most, c.certificate.Dropped)
-	case !q.Rule.IsArea(office):
-		return most
+	case c.certificate != nil && c.certificate.Version < droppedVersion: // it stands as it was made
+		return 0, exact
+	case c.certificate == nil || exact:
+		return most, exact
+	case office != q.District && q.Rule.IsArea(office):
+		return min(most, c.certificate.droppedIn(office)), false
 	}
-	for _, area := range c.certificate.DroppedIn {
+	return min(most, c.certificate.Dropped), false
+}
+
+func (c *Certificate) droppedIn(office int) uint64 {
+	for _, area := range c.DroppedIn {
 		if area.Office == office {
-			return min(most, area.Ballots)
+			return area.Ballots
 		}
 	}
 	return 0
@@ -99,5 +100,6 @@ func (b *Book) wordOnDropped() *Certificate {
 // Until then it would refuse the count of a few paper ballots that matter only together with those.
 func (b *Book) mayNotKnowOfDropped() bool {
 	isParent := func(office int) bool { return !b.m.Offices[office].Municipal() }
-	return !countsDropped(b.m) && slices.ContainsFunc(b.m.Offices[b.Office].Children, isParent) && b.wordOnDropped().Dropped == 0
+	hasOnlySums := !countsDropped(b.m) && slices.ContainsFunc(b.m.Offices[b.Office].Children, isParent)
+	return (hasOnlySums || !b.olderRules && DroppedMayGiveWay(b.m, b.Referendum)) && b.wordOnDropped().Dropped == 0
 }

@@ -60,6 +60,20 @@ func TieBreakMatters(initiative, counter Decision) bool {
 	return mayPass(initiative) && mayPass(counter) && (!initiative.Undecided || !counter.Undecided)
 }
 
+// RestsOnTexts reports whether the count is that of a tie-break which officials have certified as not needed.
+func (c Canvass) RestsOnTexts() bool {
+	return c.certificate != nil && c.certificate.Outcome == NotNeeded
+}
+
+// Given returns a tie-break's count as it stands beside the district's decisions on the two texts. A certificate
+// that calls it not needed lapses once it matters, as after a recount that carries both. It is then not certified.
+func (c Canvass) Given(initiative, counter Decision) Canvass {
+	if c.RestsOnTexts() && TieBreakMatters(initiative, counter) {
+		return Canvass{Sums: c.Sums}
+	}
+	return c
+}
+
 func adopt(initiative, counter bool, tieBreak Ground) Adoption {
 	switch {
 	case !initiative && !counter:

@@ -40,10 +40,10 @@ func (b *Book) Judge(f Filing, seal *SignedSeal, register *Register) error {
 			return err
 		}
 	}
-	if r.BelowFloor(b.m) {
-		return b.CheckDecisive(r, seal.Seal)
+	if !r.BelowFloor(b.m) || b.m.Version < federation.SteadyVersion && b.underOlderRules().CheckDecisive(r, seal.Seal) == nil {
+		return nil // an earlier release may have taken it
 	}
-	return nil
+	return b.CheckDecisive(r, seal.Seal)
 }
 
 func (b *Book) checkPassingBy(r *Return, s *Seal) error {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"referendum/federation"
@@ -83,22 +84,34 @@ type Canvass struct {
 	Certified bool
 
 	certificate *Certificate // by which they have, if it is known
+	olderRules  bool         // see [Book.underOlderRules]
 }
 
 // Canvass adds the book up.
 func (b *Book) Canvass() Canvass {
-	c := Canvass{Sums: map[int]PaperSum{}}
+	c := Canvass{Sums: map[int]PaperSum{}, olderRules: b.olderRules}
 	b.sumUnder(b.Office, c.Sums)
 	return c
 }
 
 // endedBy is [Book.ended] under the rules of one certificate.
 func (b *Book) endedBy(c *Certificate) Canvass {
-	return Canvass{Sums: b.Canvass().Sums, Certified: true, certificate: c}
+	return Canvass{Sums: b.Canvass().Sums, Certified: true, certificate: c, olderRules: b.olderRules || c.Version < lateOrdersVersion}
 }
 
 // ended is [Book.Canvass] for a count to which nothing more will come.
-func (b *Book) ended() Canvass { return b.endedBy(b.wordOnDropped()) }
+func (b *Book) ended() Canvass { return b.endedBy(cmp.Or(b.known, b.wordOnDropped())) }
+
+// Decide returns what a certificate of the book would rest on.
+func (b *Book) Decide(s *Seal) Decision { return b.ended().Decide(b.m, s) }
+
+// underOlderRules returns the book as releases up to 0.11.0 judged it, so that what they have taken stands. They
+// allowed for no order after a seal: neither for a late newcomer, nor under manifest 5 for a dropped ballot that gave way to paper.
+func (b *Book) underOlderRules() *Book {
+	older := *b
+	older.olderRules = true
+	return &older
+}
 
 func (b *Book) sumUnder(office int, sums map[int]PaperSum) PaperSum {
 	sum := newPaperSum(b.m, b.Referendum)
@@ -157,14 +170,19 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	}
 	// These three are of the offices that sealed.
 	registered, unsettled := t.Paper.Accounted-failed.Accounted, t.Paper.Unsettled-failed.Unsettled
-	absent := less(electorate+t.Online.Roll.Added(), t.Missing+t.Online.Tokens+registered)
+	added := t.Online.Roll.Added()
+	if MayHaveLateOrders(m, s.Referendum) && !c.olderRules { // a desk can give out its whole reserve after the seal
+		added = max(added, less(t.Paper.bound.roll-failed.bound.roll, electorate-t.Missing))
+	}
+	absent := less(electorate+added, t.Missing+t.Online.Tokens+registered)
 
 	polls := HasPaperPolls(m, s.Referendum)
 	t.Awaited = c.awaited(m, s, office)
-	awaitedAbsent := min(t.Awaited, unsettled+t.Online.Roll.Added()) // the others came after the seal
+	awaitedAbsent := min(t.Awaited, unsettled+added)
 	notServed := less(t.Online.NotServed, t.Online.Voided) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
-	t.Dropped = min(c.dropped(m, s, office), t.NotServed)
+	dropped, _ := c.DroppedAt(m, s, office)
+	t.Dropped = min(dropped, t.NotServed)
 	if s.Withdrawn > 0 {
 		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut
 		t.NotServed += t.ShutOut

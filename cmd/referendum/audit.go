@@ -241,6 +241,10 @@ func printChanges(w io.Writer, changes []audit.Changes) {
 		if !c.Late.IsZero() {
 			lines = append(lines, at+"after the close: "+c.Late.String())
 		}
+		if n := c.LateCancelled; len(n) > 0 {
+			lines = append(lines, at+fmt.Sprintf("credentials cancelled after the close: %d lost and replaced, %d for a death, %d for another cause",
+				n[record.Lost], n[record.Died], n[record.Other]))
+		}
 		for _, e := range c.Extensions {
 			what := "voting"
 			if e.Paper {

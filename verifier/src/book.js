@@ -2,6 +2,7 @@
 import { decide, decides, leftOut, standingOf } from "./decision.js";
 import { holds, Missing, must } from "./fault.js";
 import { ballotsIn, openedIn, uncountedIn } from "./filing.js";
+import { mayHaveLateOrders } from "./late.js";
 import { between, sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { rootOf } from "./merkle.js";
@@ -37,8 +38,9 @@ export class Book {
   returns = new Map();
   /** @type {{hash: string, version: number, book: Book} | undefined} The last certificate, and the book as it was before it. */
   certified;
-  /** What the certificate that follows these filings says. One before version 3 takes no account of dropped ballots. */
-  endedAs = { version: 3, needless: false };
+  /** What the certificate that follows these filings says. One before version 3 takes no account of dropped ballots, and one before version 4 none of late orders.
+   * @type {{version: number, needless: boolean, certifies?: string}} */
+  endedAs = { version: 4, needless: false };
 
   /**
    * @param {import("./filing.js").Filings} rules
@@ -179,7 +181,8 @@ export class Book {
     const sealed = made.version > 1 && seal?.quoted.get(made.town.office)?.total;
     if (sealed) this.checkRegister(made, { paper: this.rules.referendum.paperCloses ? Infinity : sealed.paper, tokens: sealed.tokens, withdrawn: false }, true);
     if (seal && made.version > 1) must([...seal.quoted.keys()].every((office) => this.withinRolls(seal, office, made)), "it has more ballots than its roll");
-    if (seal && this.rules.belowFloor(made)) this.checkDecisive(made, seal);
+    // Before manifest 7, a release that knew only certificates of version 3 may have taken it.
+    if (seal && this.rules.belowFloor(made) && !(this.rules.m.version < 7 && holds(() => this.checkDecisive(made, seal, 3) ?? true))) this.checkDecisive(made, seal, 4);
     if (register) this.checkRegister(made, register);
   }
 
@@ -209,8 +212,10 @@ export class Book {
   /**
    * @param {Return} made
    * @param {Seal} seal
+   * @param {number} version That of the certificates whose rules apply.
    */
-  checkDecisive(made, seal) {
+  checkDecisive(made, seal, version) {
+    const endedAs = { version, needless: false, certifies: this.filings.findLast((filing) => !filing.made)?.certifies ?? "" };
     const earlier = this.standing(made.town);
     if (made.version === 1 ? this.rules.belowFloor(earlier) : this.of(made.town).some((shown) => this.rules.belowFloor(shown) && recounts(made, shown))) return;
     const unopened = earlier && !earlier.count && !earlier.host;
@@ -219,7 +224,7 @@ export class Book {
     const setAside = made.count?.contested ?? 0;
     const closed = opens ? earlier : { ...made, count: undefined, guests: new Map(), registered: 0, received: openedIn(made) + setAside, own: made.received, setAside };
     const [book, recounted] = [closed, made].map((standing) =>
-      Object.assign(new Book(this.rules, this.office), { filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
+      Object.assign(new Book(this.rules, this.office), { endedAs, filings: this.filings, returns: new Map(this.returns).set(made.town, [standing]) }));
     if (!opens && !this.of(made.town).some((shown) => recounts(made, shown))) {
       must(recounted.settled(made.town), "a count below the floor has a guest that does not name it");
       must(!wasCounted(made, this.filings.flatMap((filing) => filing.made ?? [])), "a count below the floor has ballots of another count");
@@ -313,14 +318,30 @@ export class Book {
     const [owing, quoted] = [this.owing(seal), [...seal.quoted.keys()]];
     const boxes = new Set(owing.filter(({ electorate, office }) => !polls || electorate > 0 || sealed(office) > registered(office)).map(({ office }) => office));
     if (boxes.size > 0 && (withdrawnAndSealed(seal) === 0 || sum([...boxes].map(seal.electorate)) > withdrawnAndSealed(seal))) return false;
-    if (owing.length > 0 && standingOf(this.rules.referendum.rule, seal, this, false).withdrawn) return false;
+    if (owing.length > 0 && standingOf(this.rules.referendum.rule, seal, this.endedUnder(version), false).withdrawn) return false;
     const typed = (/** @type {Town} */ town) => (this.settled(town)?.handedTo ?? town.office) !== town.office && !seal.gaps.some((gap) => within(town.office, gap));
-    return quoted.every((office) => (polls || !this.townsOf(office).some(typed) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));
+    return quoted.every((office) => (polls || (version < 4 && !this.townsOf(office).some(typed)) || registered(office) <= sealed(office)) && this.withinRolls(seal, office));
   }
 
-  /** @param {number} version It gives a copy of the book, which is decided by the rules of that version of a filing. */
-  endedUnder(version) {
-    const book = Object.assign(new Book(this.rules, this.office), { endedAs: { version, needless: false } });
+  /** Whether a seal can count a ballot as dropped whose voter has since voted on paper, and the book's rules allow for that. */
+  get droppedMayGiveWay() {
+    return this.endedAs.version >= 4 && this.rules.m.version < 6 && mayHaveLateOrders(this.rules.m, this.rules.referendum);
+  }
+
+  /** @param {Office} office The district or an area. It gives the certificate's number where only that tells, and else no limit. */
+  statedDropped(office) {
+    if (!this.droppedMayGiveWay || this.endedAs.certifies === undefined) return Infinity;
+    const key = office === this.office ? "dropped-below-floor " : `dropped-in ${office.id} `;
+    return Number(this.endedAs.certifies.split("\n").find((line) => line.startsWith(key))?.slice(key.length) ?? 0);
+  }
+
+  /**
+   * Gives a copy of the book, which is decided by the rules of one version of a filing.
+   * @param {number} version
+   * @param {string} [certifies]
+   */
+  endedUnder(version, certifies) {
+    const book = Object.assign(new Book(this.rules, this.office), { endedAs: { version, needless: false, certifies } });
     for (const filing of this.filings) book.add(filing);
     return book;
   }
@@ -334,17 +355,19 @@ export class Book {
     if (!seal) return;
     const { rule } = this.rules.referendum;
     const version = Number(/^referendum certificate v(\d)/.exec(certifies ?? "")?.[1]);
-    must(version === 3 || this.rules.m.version < 6, "the certificate is older than the manifest");
-    const book = this.endedUnder(version);
+    must(version >= 3 || this.rules.m.version < 6, "the certificate is older than the manifest");
+    const book = this.endedUnder(version, certifies);
     const { ground, dropped, leaders } = decide(rule, seal, book, true);
     const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, book, made.town, uncountedIn(made));
     const stated = ground !== "awaits_paper" && ground !== "withdrawn";
     const unopenedMatter = !stated && (version < 3 || ground !== "withdrawn") && this.townsOf(this.office).some((town) => matters(this.settled(town)));
-    const needless = version >= 3 && Boolean(rule.tieBreak) && unopenedMatter && Boolean(certifies?.endsWith("outcome not_needed\n"));
+    const wentOn = withdrawnAndSealed(seal) + sum(seal.gaps.map(seal.electorate)) < seal.electorate(seal.office);
+    const lacksOutcome = unopenedMatter || (version >= 4 && !stated && seal.withdrawn > 0 && wentOn);
+    const needless = version >= 3 && Boolean(rule.tieBreak) && lacksOutcome && Boolean(certifies?.endsWith("outcome not_needed\n"));
     const sumsHideDropped = this.rules.m.version < 6 && this.office.children.some(({ children }) => children.length > 0);
-    const tellsOfDropped = sumsHideDropped && dropped > 0 && !this.filings.findLast(({ made }) => !made)?.certifies?.includes("\ndropped-below-floor ");
+    const tellsOfDropped = (sumsHideDropped || book.droppedMayGiveWay) && dropped > 0 && !this.filings.findLast(({ made }) => !made)?.certifies?.includes("\ndropped-below-floor ");
     const waives = version > 1 && unopenedMatter && !needless && (this.awaitsFailed(seal) || tellsOfDropped);
-    const inAreas = rule.areas.filter(({ office }) => this.rules.m.version < 6 && office.children.length > 0).map(({ office }) => ({ id: office.id, n: leftOut(seal, office, book, true).dropped }));
+    const inAreas = rule.areas.filter(({ office }) => this.rules.m.version < 6 && (office.children.length > 0 || book.droppedMayGiveWay)).map(({ office }) => ({ id: office.id, n: leftOut(seal, office, book, true).dropped }));
     must((stated || needless || waives) && this.complete(seal, version) && this.undisputed(), "a result was certified before it was whole");
     must(reason || !seal.gaps.some((gap) => this.unsettled(gap).some(({ electorate }) => electorate > 0 || version > 1)), "a certificate leaves out a failed town without a reason");
     const paper = this.sum(this.office);

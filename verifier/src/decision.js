@@ -1,6 +1,7 @@
 // Applies a referendum's rule to its district's seal and returns: "Decision" in docs/formats.md.
 import { Missing } from "./fault.js";
 import { uncountedIn } from "./filing.js";
+import { mayHaveLateOrders } from "./late.js";
 import { sum } from "./lists.js";
 import { within } from "./manifest.js";
 import { stretchesOf } from "./owing.js";
@@ -71,7 +72,7 @@ export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
 /** @param {Parameters<typeof standingOf>} vote It gives what may be published. */
 export function decide(...vote) {
   const { byAll, byPaper, undecided, withdrawn, mayHold, mayOpen, ...decision } = standingOf(...vote);
-  const reasons = { withdrawn: withdrawn && !mayHold, not_needed: vote[2].endedAs.needless, awaits_paper: withdrawn || byPaper, undecided };
+  const reasons = { not_needed: vote[2].endedAs.needless, withdrawn: withdrawn && !mayHold, awaits_paper: withdrawn || byPaper, undecided };
   const ground = Object.entries(reasons).find(([, fits]) => fits)?.[0];
   return { ...decision, ...(ground ? { carried: null, ground, leaders: [] } : {}), could_change: byAll };
 }
@@ -154,7 +155,11 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const [paper, failed, lost] = [book.sum(office), book.sum(...gaps), sum(gaps.map(seal.electorate))];
   const [registered, unsettled, polls] = [paper.accounted - failed.accounted, paper.unsettled - failed.unsettled, book.rules.referendum.paperCloses];
   const added = total ? addedOf(total) : 0;
-  const absent = less(seal.electorate(office) + added, lost + (total?.tokens ?? 0) + registered);
+  // A desk can give out its whole reserve after the seal.
+  const counts = (/** @type {Office} */ box) => !gaps.some((gap) => within(box, gap)) && book.townsOf(box).length > 0;
+  const allowsForLate = book.endedAs.version >= 4 && mayHaveLateOrders(book.rules.m, book.rules.referendum);
+  const mostAdded = allowsForLate ? Math.max(added, sum(townsOf(office).filter(counts).map(({ reserve }) => reserve))) : added;
+  const absent = less(seal.electorate(office) + mostAdded, lost + (total?.tokens ?? 0) + registered);
   const awaited = ended ? 0 : sum(stretchesOf(seal, office, book).map((stretch) => stretch.awaited));
   const due = ended ? [] : gaps.flatMap((gap) => book.unsettled(gap)).filter((town) => polls || book.of(town).length > 0);
   const fromFailed = sum(due.map(({ electorate }) => electorate));
@@ -163,7 +168,7 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const unweighed = total ? total.cutShort - total.weighed : 0;
   const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;
   const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
-  const notServed = Math.min(total ? total.notServed - total.voided + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + added)));
+  const notServed = Math.min(total ? total.notServed - total.voided + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + mostAdded)));
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
@@ -171,7 +176,7 @@ export function leftOut(seal, office, book, ended, notices = 0) {
     missing: less(lost, failed.received + fromFailed),
     notServed: notServed + shutOut,
     noBallot: total ? total.tokens - sum(total.counts) - total.noAnswer : 0,
-    dropped: total && book.endedAs.version >= 3 ? Math.min(droppedAt(book.rules.m, seal, office), notServed) : 0,
+    dropped: total && book.endedAs.version >= 3 ? Math.min(droppedAt(book.rules.m, seal, office), book.statedDropped(office), notServed) : 0,
   };
 }
 
@@ -182,7 +187,7 @@ export function leftOut(seal, office, book, ended, notices = 0) {
  * @param {Office} office
  * @returns {number}
  */
-function droppedAt(m, seal, office) {
+export function droppedAt(m, seal, office) {
   const total = office === seal.office ? seal : seal.quoted.get(office)?.total;
   if (!m.lodging || !total?.notServed) return 0;
   if (m.version >= 6) return total.dropped;

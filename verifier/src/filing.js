@@ -79,7 +79,7 @@ export class Filings {
   parse(text) {
     const { m, referendum } = this;
     const lines = new Document(text, referendum.district, 18 << 10);
-    const made = /^referendum certificate v[123]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
+    const made = /^referendum certificate v[1-4]$/.test(lines.peek()) ? undefined : this.takeReturn(lines);
     if (made) lines.taker = made.handedTo;
     else lines.next = 12;
     while (!made && /^(dropped-below-floor|dropped-in|outcome|leader) /.test(lines.peek())) lines.next++;

@@ -31,6 +31,12 @@ function adopt(initiative, counter, tieBreak) {
   return counter ? "counter_proposal" : "neither";
 }
 
+/** @param {Standing[]} texts Whether the adoption can depend on the tie-break. */
+export function tieBreakMatters(texts) {
+  const bothMayPass = texts.every((text) => (text.withdrawn ? text.mayHold : text.ground === "carried" || text.byPaper || text.undecided));
+  return bothMayPass && !texts.every(({ undecided }) => undecided);
+}
+
 /** @param {Standing[]} three */
 export function decideGroup(three) {
   const [initiative, counter] = three.map(({ ground }) => ground === "carried");
@@ -42,13 +48,11 @@ export function decideGroup(three) {
     return first.some((a) => second.some((b) => grounds.some((ground) => adopt(a, b, ground) !== stands)));
   };
   const needed = initiative && counter && !three[0].withdrawn && !three[1].withdrawn ? three : three.slice(0, 2);
-  const bothMayPass = three.slice(0, 2).every((text) => (text.withdrawn ? text.mayHold : text.ground === "carried" || text.byPaper || text.undecided));
-  const tieBreakMatters = bothMayPass && !(three[0].undecided && three[1].undecided);
   const bothHavePassed = three.slice(0, 2).every(({ ground, byPaper, undecided }) => ground === "carried" && !byPaper && !undecided);
   const open = turns(({ byPaper, undecided }) => byPaper || undecided);
   const reasons = {
     withdrawn: needed.some(({ withdrawn, mayHold }) => withdrawn && !mayHold),
-    awaits_paper: needed.some(({ withdrawn }) => withdrawn) || (open && three.slice(0, tieBreakMatters ? 3 : 2).some(({ byPaper }) => byPaper)),
+    awaits_paper: needed.some(({ withdrawn }) => withdrawn) || (open && three.slice(0, tieBreakMatters(three.slice(0, 2)) ? 3 : 2).some(({ byPaper }) => byPaper)),
     undecided: open,
   };
   const unstated = Object.entries(reasons).find(([, fits]) => fits)?.[0];

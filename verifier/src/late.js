@@ -16,6 +16,12 @@ const readOrder = (r) => {
 };
 
 /**
+ * From manifest 6 on, paper polls that were to close with the online ones can be extended.
+ * @type {(m: Orders["m"], referendum: Orders["referendum"]) => boolean}
+ */
+export const mayHaveLateOrders = (m, referendum) => referendum.paperCloses > (m.version >= 6 ? 0 : referendum.closes);
+
+/**
  * Carries a sealed log's orders on past the close. Gives how many of the late ones are false or do not fit,
  * or undefined if the office owes a record of them and the archive has none that a majority of its replicas signed.
  * @param {Orders} orders
@@ -24,8 +30,7 @@ const readOrder = (r) => {
 export function addLateOrders(orders, folder) {
   const { m, office, referendum } = orders;
   orders.close();
-  // From manifest 6 on, paper polls that were to close with the online ones can be extended.
-  if (referendum.paperCloses <= (m.version >= 6 ? 0 : referendum.closes)) return 0;
+  if (!mayHaveLateOrders(m, referendum)) return 0;
   /** @type {Buffer[]} */
   const texts = [];
   for (let page = 0; texts.length === page * ordersPerPage && page < mostPages; page++) {

@@ -21,6 +21,7 @@ import { decode, hex } from "./wire.js";
  * @property {number} [cards]
  * @property {RollChanges} [roll]
  * @property {Amended} [late]
+ * @property {Record<string, number>} [late_cancelled] By each cause but paper and a move.
  */
 /** @typedef {{left: Map<string, Office>, arrived: {from: Office, credential: string, late: boolean}[], unasked?: (credential: string) => boolean}} Moves */
 
@@ -177,8 +178,10 @@ export class Orders {
       this.moves.left.set(credential, to);
       this.count("moved_out");
     }
-    if (!this.closed) this.changes.cancelled[cause] = (this.changes.cancelled[cause] ?? 0) + 1;
-    else if (cause === "paper") this.count("paper");
+    if (!this.closed || (cause !== "paper" && cause !== "moved")) {
+      const counts = this.closed ? (this.changes.late_cancelled ??= {}) : this.changes.cancelled;
+      counts[cause] = (counts[cause] ?? 0) + 1;
+    } else if (cause === "paper") this.count("paper");
   }
 
   /**

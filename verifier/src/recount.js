@@ -3,11 +3,11 @@ import { learnBoards } from "./board.js";
 import { amend, readAmendments } from "./amendments.js";
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
-import { decide, standingOf } from "./decision.js";
+import { decide, droppedAt, standingOf } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { addLateOrders, falseDepartures } from "./late.js";
 import { Filings } from "./filing.js";
-import { decideGroup } from "./groups.js";
+import { decideGroup, tieBreakMatters } from "./groups.js";
 import { distinct, sum } from "./lists.js";
 import { countLog } from "./log.js";
 import { recordersOf, within } from "./manifest.js";
@@ -44,6 +44,7 @@ import { decode, hex } from "./wire.js";
  * @property {number} [notices] At a municipal office whose list of them is in the archive.
  * @property {{paper: number}} [late] What orders did after the close, at a municipal office, unless the archive lacks their record.
  * @property {import("./orders.js").Moves} [moves] The same.
+ * @property {number} [voided] Of those whom a box below its floor lists as not served, the ones whose online vote a known late order has ended.
  * @property {number[]} [byTown] The paper voters of each town in a shared box, if it has proved those.
  * @property {Book} [book] Unless its returns are wrong or incomplete.
  * @property {boolean} [falseReturns] Here or beneath.
@@ -70,9 +71,17 @@ export function recount({ m, root, offices, own }) {
     return (town) => (m.lodging ? notices.get(town) : 0);
   };
   const districts = totals.filter(({ referendum, seal }) => seal.office === referendum.district);
+  /** @type {(tieBreak: Referendum) => boolean} A certificate that calls it not needed then lapses. */
+  const isNeeded = ({ index }) => {
+    const texts = districts.flatMap(({ referendum, seal, book }) =>
+      (book && [1, 2].includes(index - referendum.index) ? [standingOf(referendum.rule, seal, book.certified?.book ?? book, book.certified !== undefined)] : []));
+    return texts.length === 2 && tieBreakMatters(texts);
+  };
   const results = districts.flatMap(({ book, ...total }) => {
     if (!book) return [];
-    const [inForce, certified] = [book.certified?.book ?? book, book.certified !== undefined];
+    const part = book.certified?.book;
+    const lapsed = part?.endedAs.needless && isNeeded(total.referendum);
+    const [inForce, certified] = [lapsed ? part.endedUnder(4) : (part ?? book), part !== undefined && !lapsed];
     return [{ ...total, book: inForce, decision: { ...decide(total.referendum.rule, total.seal, inForce, certified, noticesIn(total.referendum)), certified } }];
   });
   const groups = m.groups.flatMap(({ id, first }) => {
@@ -246,9 +255,26 @@ class Walk {
       const registers = new Map(parts.map((other) => [other.office, registerOf(other)]));
       (book.certified?.book ?? book).checkRegisters(part.seal, registers);
       book.checkExcused(part.seal, registers);
+      if (book.certified) this.checkStatedDropped(part.seal, book.certified.book, parts);
       requireSplits(parts, (book.certified?.book ?? book).filings);
     }
     return book;
+  }
+
+  /**
+   * Holds the dropped ballots that a certificate states against the late orders of the towns below their floor.
+   * @param {Seal} seal
+   * @param {Book} book
+   * @param {Part[]} parts
+   */
+  checkStatedDropped(seal, book, parts) {
+    if (!book.droppedMayGiveWay) return;
+    for (const office of [seal.office, ...book.rules.referendum.rule.areas.map((area) => area.office)]) {
+      const towns = parts.filter((part) => part.office.children.length === 0 && part.owed && within(part.office, office) && part.seal?.tokens === 0);
+      const hidden = droppedAt(this.m, seal, office) - book.statedDropped(office) - sum(towns.map(({ voided }) => voided ?? 0));
+      must(hidden <= sum(towns.map((town) => (town.late ? 0 : (town.seal?.notServed ?? 0)))), "the certificate hides ballots that were dropped below the floor");
+      if (hidden > 0) throw new Missing("its certificate takes voters off those dropped, and a town shows no record of the orders after the close that would allow that");
+    }
   }
 
   /** @param {Part} part */
@@ -382,7 +408,7 @@ class Walk {
     this.attempt(part, () => this.checkLateOrders(part, orders));
     if (part.late) this.attempt(part, () => (part.byTown = provedSplit(orders, this.offices.folder(part.office.id), log)));
     this.checkDropped(part, seal, held.filter((voter) => orders.entitled(voter)).length, [...listed].filter((voter) => !orders.entitled(voter)).length);
-    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late) {
+    if (Object.keys(changes.cancelled).length + changes.extensions.length > 0 || changes.withdrawn || changes.cards || changes.roll || changes.late || changes.late_cancelled) {
       this.changes.push({ office: part.office.id, referendum: referendum.id, ...changes });
     }
   }
@@ -396,6 +422,7 @@ class Walk {
    */
   checkDropped(part, seal, dropped, voided) {
     if (part.late) {
+      part.voided = voided;
       part.sound = seal.dropped >= dropped && seal.voided <= voided;
       must(seal.dropped >= dropped, "the seal hides ballots that were dropped below the floor");
       must(seal.voided <= voided, "the seal hides voters who were not served");

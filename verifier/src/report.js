@@ -70,11 +70,12 @@ function amendedLines(when, counts = {}) {
 }
 
 /** @param {Report["changes"][number]} changes */
-function changeLines({ office, referendum, cancelled, extensions, withdrawn, cards, roll, late }) {
+function changeLines({ office, referendum, cancelled, extensions, withdrawn, cards, roll, late, late_cancelled = {} }) {
   return [
     ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
     ...amendedLines("before", { paper: cards, ...roll }),
     ...amendedLines("after", late),
+    ...Object.entries(late_cancelled).map(([cause, n]) => `credentials cancelled after the close with the cause ${cause}: ${n}`),
     ...extensions.map(({ closes, reason, paper }) => `voting${paper ? " on paper" : ""} was extended until ${closes}: ${JSON.stringify(reason)}`),
     ...(withdrawn ? [`the vote was WITHDRAWN before its close: ${JSON.stringify(withdrawn)}`] : []),
   ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);

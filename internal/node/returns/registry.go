@@ -65,7 +65,7 @@ type shelf struct {
 	total              *record.PaperTotal // the largest that a majority has signed, or nil
 	signing, insisting bool               // each has a timer
 	summary            api.ReturnsStatus  // of the book when it was last asked for
-	withSeal           bool               // the summary was made with the office's seal
+	summed             int                // see [Registry.progress]
 	courier
 
 	recovered int // the size at which a retired replica caught up. A smaller total is that of its old disk
@@ -165,11 +165,48 @@ func (r *Registry) Status(referendum int) *api.ReturnsStatus {
 	if s == nil || s.Len() == 0 || !r.ready() {
 		return nil
 	}
-	if signed, err := r.Seal(referendum); s.summary.Filings != s.Len() || err == nil && !s.withSeal {
+	if progress := r.progress(referendum); s.summed != progress {
+		signed, _ := r.Seal(referendum)
 		seal, _ := record.ParseSeal(r.m, signed.Body) // nil if there is none yet
-		s.summary, s.withSeal = api.NewReturnsStatus(r.m, s.Book, seal), err == nil
+		s.summary, s.summed = api.NewReturnsStatus(r.m, s.Book, seal), progress
+		s.summary.Certified = s.summary.Certified && !r.hasLapsed(s)
 	}
 	status := s.summary
 	status.Undelivered = s.Len() - s.delivered()
 	return &status
+}
+
+// progress counts the filings and seals that a book's status rests on. It only grows.
+func (r *Registry) progress(referendum int) (count int) {
+	questions := []int{referendum}
+	if group, _, _ := r.m.GroupOf(referendum); r.m.IsTieBreak(referendum) {
+		three := group.Referenda()
+		questions = three[:]
+	}
+	for _, question := range questions {
+		if _, err := r.Seal(question); err == nil {
+			count++
+		}
+		count += r.shelf(question).Len()
+	}
+	return count
+}
+
+// hasLapsed reports whether a certified book is that of a tie-break which was not needed, and now is.
+func (r *Registry) hasLapsed(s *shelf) bool {
+	if s.LastCertificate().Outcome != record.NotNeeded {
+		return false
+	}
+	group, _, _ := r.m.GroupOf(s.Referendum)
+	var counts [federation.Roles]record.Canvass
+	var decisions [federation.Roles]record.Decision
+	for role, referendum := range group.Referenda() {
+		decisions[role].PaperCouldChange = true // as long as it has no total
+		signed, _ := r.Seal(referendum)
+		if seal, err := record.TrustSeal(r.m, signed); err == nil {
+			_, counts[role], _ = r.shelf(referendum).InForce(seal) // this office has judged each certificate
+			decisions[role] = counts[role].Decide(r.m, seal.Seal)
+		}
+	}
+	return !counts[federation.TieBreak].Given(decisions[federation.Initiative], decisions[federation.CounterProposal]).Certified
 }

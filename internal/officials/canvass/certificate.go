@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"referendum/api/remote"
-	"referendum/federation"
+	"referendum/audit"
 	"referendum/record"
 )
 
@@ -31,7 +32,10 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if err != nil {
 		return c, err
 	}
-	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && stillHolds(client.Manifest(), book, last, seal) {
+	if err := readVoided(ctx, client, book, seal.Seal, reason); err != nil {
+		return c, err
+	}
+	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && counter.stillHolds(ctx, book, last, seal) {
 		return Certification{Certificate: last, Filed: true}, nil
 	}
 	if c.Certificate, err = counter.certify(ctx, book, seal, reason); err != nil {
@@ -43,13 +47,41 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	return c, counter.CheckPassedBy(ctx, book, seal.Seal)
 }
 
-// stillHolds reports whether the certificate at the end of a book needs no other after it. One
-// of an earlier release may state an outcome that dropped ballots could have turned, alone or with unopened ones.
-func stillHolds(m *federation.Manifest, book *record.Book, last *record.Certificate, seal *record.SignedSeal) bool {
-	_, err := book.Certified(last, seal)
-	ended := record.Canvass{Sums: book.Canvass().Sums, Certified: true}
-	passed, _ := ended.Decide(m, seal.Seal).Stated()
-	return err == nil && (last.Version == record.CertificateVersion || passed != nil)
+// stillHolds reports whether the certificate at the end of a book states what a new one would. One of an earlier
+// release may have weighed the dropped ballots otherwise, and a tie-break may have become needed.
+func (c Counter) stillHolds(ctx context.Context, book *record.Book, last *record.Certificate, seal *record.SignedSeal) bool {
+	if _, err := book.Certified(last, seal); err != nil {
+		return false
+	}
+	if last.Outcome == record.NotNeeded {
+		return errors.Is(c.checkNeeded(ctx, book.Referendum), errNotNeeded)
+	}
+	_, ground := book.Decide(seal.Seal).Stated()
+	return ground == last.Outcome
+}
+
+// readVoided tells a book what the late orders of the towns below their floor have done, where no seal says it.
+// The outcome may depend on a town that cannot be read. Only with a reason are all its listed voters then taken as dropped.
+func readVoided(ctx context.Context, client *remote.Client, book *record.Book, seal *record.Seal, reason string) error {
+	m := client.Manifest()
+	towns := seal.MayHaveDropped(m)
+	if !record.DroppedMayGiveWay(m, seal.Referendum) || len(towns) == 0 {
+		return nil
+	}
+	report, err := audit.Run(ctx, client, audit.Options{Referenda: []int{seal.Referendum}, Offices: func(office int) bool { return slices.Contains(towns, office) }})
+	if err != nil {
+		return err
+	}
+	voided := report.Voided[seal.Referendum]
+	book.KnowVoided(seal, voided)
+	stated, _ := book.Decide(seal).Stated()
+	for _, town := range towns {
+		if _, known := voided[town]; !known && stated == nil && reason == "" {
+			return fmt.Errorf("only the orders of %s tell how many of its dropped ballots gave way to paper, and they could not be read. "+
+				"Have it started, or give a reason to take none as having done so", m.Offices[town].ID)
+		}
+	}
+	return nil
 }
 
 // withDropped is [record.SignedSeal.WithDropped]. No certificate is made if it lacks a seal that it needs.

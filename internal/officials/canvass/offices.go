@@ -53,6 +53,7 @@ type Knowledge struct {
 	seals     map[shelf]*record.SignedSeal // of the offices above the towns that are to take returns
 	registers map[shelf]record.Register
 	beneath   map[shelf][]record.Filling // of those seals that have a withdrawal
+	needed    map[int]bool               // by referendum; see [Counter.askForRulings]
 }
 
 // A role is what an office is to some rows. It has the highest that any row gives it.
@@ -79,6 +80,7 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 	}
 	k := &Knowledge{
 		m: m, books: map[shelf]*record.Book{}, registers: map[shelf]record.Register{}, seals: map[shelf]*record.SignedSeal{}, beneath: map[shelf][]record.Filling{},
+		needed: map[int]bool{},
 	}
 	if err := c.askAll(ctx, k, roles); err != nil {
 		return k, err

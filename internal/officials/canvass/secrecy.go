@@ -109,7 +109,7 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 		return nil
 	}
 	district := shelf{m.Referenda[r.Referendum].District, r.Referendum}
-	if seal := k.seals[district]; seal != nil && slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool {
+	if seal := k.seals[district]; seal != nil && k.needed[r.Referendum] && slices.ContainsFunc(ruledOn(r, last), func(town record.Town) bool {
 		return k.onceDelivered(district, published).AsCounted(last).RulingMatters(town, difference, seal.Seal)
 	}) {
 		return nil
@@ -183,7 +183,8 @@ func ruledOn(r, last *record.Return) (towns []record.Town) {
 	return towns
 }
 
-// askForRulings fetches the district's seal for each row that admits contested ballots. Without it, they are not known to matter.
+// askForRulings fetches the district's seal for each row that admits contested ballots, and learns whether
+// the outcome of its question is needed. Without both, they are not known to matter.
 func (c Counter) askForRulings(ctx context.Context, k *Knowledge, rows []Row) {
 	ctx, cancel := context.WithTimeout(ctx, passedByWait)
 	defer cancel()
@@ -192,9 +193,13 @@ func (c Counter) askForRulings(ctx context.Context, k *Knowledge, rows []Row) {
 		at := shelf{k.m.Referenda[row.Referendum].District, row.Referendum}
 		last := k.latest(row.Referendum, row.Town)
 		admits := admitsContested(last, row.Count) || last != nil && last.Count != nil && !slices.Equal(last.Guests, guests[subject{row.Referendum, row.Town}])
-		if k.books[at] != nil && k.seals[at] == nil && row.Miscounted == 0 && admits {
+		if _, asked := k.needed[row.Referendum]; asked || k.books[at] == nil || row.Miscounted > 0 || !admits {
+			continue
+		}
+		if k.seals[at] == nil {
 			k.seals[at], _ = c.sealOf(ctx, at)
 		}
+		k.needed[row.Referendum] = c.checkNeeded(ctx, row.Referendum) == nil
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/record"
@@ -13,6 +14,9 @@ import (
 // officials' program reads the group's two texts before it has a few ballots of their tie-break opened.
 
 var errNotNeeded = errors.New("one of the two texts has not passed, or both are undecided, so the tie-break decides nothing. Leave its ballots unopened, and certify it as it is")
+
+// errGroupVoid is errNotNeeded for a group that a withdrawal has left without an outcome.
+var errGroupVoid = fmt.Errorf("the vote was withdrawn: %w", errNotNeeded)
 
 // checkNeeded makes sure that a question's outcome is needed, as that of any but a tie-break is.
 func (c Counter) checkNeeded(ctx context.Context, referendum int) error {
@@ -33,6 +37,9 @@ func (c Counter) checkNeeded(ctx context.Context, referendum int) error {
 			texts[role] = record.Decision{PaperCouldChange: true}
 			awaited = fmt.Errorf("whether the tie-break is needed depends on %s: %w", m.Referenda[text].ID, err)
 		}
+	}
+	if slices.ContainsFunc(texts[:], record.Decision.IsVoid) {
+		return errGroupVoid
 	}
 	if !record.TieBreakMatters(texts[federation.Initiative], texts[federation.CounterProposal]) {
 		return errNotNeeded
@@ -75,12 +82,14 @@ func (c Counter) CheckNeeded(ctx context.Context, k *Knowledge, drafts []Draft) 
 	return nil
 }
 
-// certify returns the certificate of a book, which leaves the ballots of a needless tie-break unopened.
+// certify returns the certificate of a book, which gives a needless tie-break no outcome that it would take more to get.
 func (c Counter) certify(ctx context.Context, book *record.Book, seal *record.SignedSeal, reason string) (*record.Certificate, error) {
 	if unopened, err := book.CertifyNeedless(seal, reason); err == nil && unopened.Outcome == record.NotNeeded {
-		if err := c.checkNeeded(ctx, book.Referendum); errors.Is(err, errNotNeeded) {
+		switch err := c.checkNeeded(ctx, book.Referendum); {
+		case errors.Is(err, errGroupVoid) && book.Decide(seal.Seal).IsVoid(): // it is voted on again, with its texts
+		case errors.Is(err, errNotNeeded):
 			return unopened, nil
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 	}

@@ -51,3 +51,29 @@ func TestATieBreakIsOpenedOnlyIfBothTextsPass(t *testing.T) {
 		}
 	}
 }
+
+// The tie-break stands at 21 to 20, and one late envelope is contested.
+func TestALateEnvelopeIsAdmittedToATieBreakOnlyIfBothTextsPass(t *testing.T) {
+	t.Parallel()
+	const tieBreak = int(federation.TieBreak)
+	for forCounterProposal, admitted := range map[uint64]bool{5: false, 35: true} {
+		f := federationtest.New(federationtest.WithGroup(federationtest.Flat(900, 50)))
+		n := publictest.Start(t, f)
+		for referendum, yes := range []uint64{35, forCounterProposal, 21} {
+			n.RollUp(referendum, func(office int) record.Filling {
+				return [...]record.Filling{rt.Sealed(f, referendum, 0, 0, 0), rt.SealedTally(f, referendum, 1, record.Tally{Counts: []uint64{0, 0}, Paper: 42}), {}}[office]
+			})
+			count := rt.PaperCount(f, "M1", yes, 41-yes)
+			count.Referendum, count.Registered, count.Received, count.Count.Contested = referendum, 42, 42, 1
+			n.File(rt.Returned(f, count))
+		}
+		row := canvass.Row{
+			Referendum: tieBreak, Town: rt.Town(f, "M1"), HandedTo: f.Manifest.Top, Received: 42, Count: &record.PaperCount{Options: []uint64{22, 20}}, Reason: "Admitted",
+		}
+		n.StopOffice(row.Town.Office)
+		_, err := canvass.Counter{Offices: n.Client(), Timeout: time.Minute}.Prepare(t.Context(), []canvass.Row{row}, true)
+		if (err == nil) != admitted || err != nil && !strings.Contains(err.Error(), "would show how those were cast") {
+			t.Errorf("with %d of 41 for the counter-proposal, the recount gives %v", forCounterProposal, err)
+		}
+	}
+}

@@ -59,6 +59,7 @@ func TestSecretsStayWhileACorrectedVotesArchiveLacksARecount(t *testing.T) {
 	t.Parallel()
 	const town, top = 0, 1
 	spec := federationtest.Flat(40)
+	spec.Offices[town].Paper = 35
 	f := federationtest.New(spec)
 	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
 	spec.Referenda, spec.Replaces = []federation.DraftReferendum{{ID: "park", Question: "A park?"}}, m.Hash

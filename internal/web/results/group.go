@@ -3,6 +3,7 @@ package results
 import (
 	"context"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/base/figure"
 	"referendum/record"
@@ -54,6 +55,24 @@ func (r *Reader) findGroup(ctx context.Context, result *Result) {
 	}
 	g.Binding = g.Binding && g.stated()
 	result.Group, result.Awaited = g, (g.provisional || !g.settled()) && g.Adopted != record.WasWithdrawn
+}
+
+// besideTexts applies [record.Canvass.Given] to the ledger of a tie-break. With an error, its certificate may or may not have lapsed.
+func (r *Reader) besideTexts(ctx context.Context, tieBreak key, l ledger) (*ledger, error) {
+	group, _, _ := r.m.GroupOf(tieBreak.referendum)
+	var texts [federation.TieBreak]record.Decision
+	var unread error
+	for role := range texts {
+		if text := r.readTotal(ctx, key{group.Referenda()[role], tieBreak.office}); text.Seal == nil || text.outcomeUnread() {
+			texts[role].PaperCouldChange, unread = true, api.ErrUnreachable
+		} else {
+			texts[role] = text.canvass.Decide(r.m, text.Seal.Seal)
+		}
+	}
+	if l.Canvass = l.Given(texts[federation.Initiative], texts[federation.CounterProposal]); l.Certified {
+		return &l, nil
+	}
+	return &l, unread
 }
 
 // readTotal returns a result with no more than its decision needs.

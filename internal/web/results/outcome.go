@@ -56,8 +56,6 @@ func (r *Result) outcome() *Outcome {
 		d.CouldChange, d.PaperCouldChange = true, true
 	case passed != nil && !d.Binding && r.mixingHides(d):
 		passed, ground = nil, countedTogether
-	case d.Needless && r.Group != nil && r.Group.Adopted == record.AwaitsPaper: // a text has been recounted since
-		ground = record.AwaitsPaper
 	}
 	o := &Outcome{
 		Binding: d.Binding && passed != nil && r.final(), Certified: r.Certified(),
@@ -134,7 +132,7 @@ func (r *Result) caveat(d record.Decision) string {
 	if groups := r.leftOutOfTotal(); len(groups) > 0 {
 		sentences = append(sentences, r.l.Say("caveat", "groups", strings.Join(groups, r.l.Say("caveat.and"))))
 	}
-	if most, exact := r.Seal.DroppedAt(r.m, r.Seal.Office); most > 0 && !exact {
+	if most, exact := r.canvass.DroppedAt(r.m, r.Seal.Seal, r.Seal.Office); most > 0 && !exact {
 		sentences = append(sentences, r.l.Say("caveat.mostDropped", "count", most))
 	}
 	if n := r.Seal.CutShort; n > 0 {

@@ -146,6 +146,11 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		empty := record.NewBook(r.m, here.office, here.referendum)
 		l = &ledger{empty, empty, empty.Canvass()}
 	}
+	if l.RestsOnTexts() {
+		var unread error
+		l, unread = r.besideTexts(ctx, district, *l)
+		err = cmp.Or(err, unread)
+	}
 	result.canvass = l.Canvass
 	expected := result.Seal != nil && result.Seal.ExpectsPaper(r.m)
 	if !record.TakesReturns(r.m) || err == nil && !expected && l.whole.Len() == 0 {

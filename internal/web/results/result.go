@@ -291,6 +291,9 @@ func (c *Count) noteTowns(m *federation.Manifest, seal *record.Seal, office int)
 	var known bool
 	c.Withdrawn, known = seal.WithdrawnUnder(m, office)
 	c.WithdrawnUnknown = !known
+	if positive(c.Dropped) && record.DroppedMayGiveWay(m, seal.Referendum) { // only their late orders tell
+		c.Dropped = nil
+	}
 	if record.NamesTowns(m) || m.Version >= federation.LineageVersion && m.Offices[seal.Office].Municipal() {
 		c.Interrupted = new(uint64)
 		for _, town := range seal.InterruptedTowns() {
