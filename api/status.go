@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"referendum/federation"
@@ -148,6 +150,14 @@ type ReferendumStatus struct {
 	Returns *ReturnsStatus `json:"returns,omitempty"`
 	// Desk is set at a municipal office once it has registered a resident for paper, or changed its roll.
 	Desk *DeskStatus `json:"desk,omitempty"`
+}
+
+// LastPoll returns when the last poll at or beneath the office closes, online or on paper, as far as the status names a time.
+func (r *ReferendumStatus) LastPoll() time.Time {
+	if r == nil {
+		return time.Time{}
+	}
+	return slices.MaxFunc(slices.AppendSeq([]time.Time{r.Closes, r.PaperCloses}, maps.Values(r.Extended)), time.Time.Compare)
 }
 
 // KeptOutStatus counts the voters who say that they were kept out of one referendum at one office.

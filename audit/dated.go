@@ -43,19 +43,23 @@ func (a AsOf) String() string {
 }
 
 // CompareBook asks the office of a book whether it has come further. It takes any replica's word for a longer
-// book, since a majority has signed its total. To be known as the latest, a book needs the answers of a majority.
+// book, since a majority has signed its total. To be known as the latest, a book needs a majority who know that their office has no later one.
 func CompareBook(ctx context.Context, offices *remote.Client, book *record.Book) (outdated, latest bool) {
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
 	var longer atomic.Bool
 	var same atomic.Int32
 	offices.ReadEach(ctx, book.Office, func(r api.Reader) error {
-		total, err := r.PaperSoFar(book.Referendum)
+		total, err := r.PaperTotal(book.Referendum)
+		isLatest := err == nil
+		if !isLatest { // as after a restore, while its keepers are off
+			total, err = r.PaperSoFar(book.Referendum)
+		}
 		switch {
 		case err != nil:
 		case total != nil && total.Size > book.Len():
 			longer.Store(true)
-		case total == nil && book.Len() == 0, total != nil && book.CheckTotal(total) == nil:
+		case isLatest && (total == nil && book.Len() == 0 || total != nil && book.CheckTotal(total) == nil):
 			same.Add(1)
 		}
 		return err

@@ -149,3 +149,15 @@ func TestAnArchiveTakesTheLongerBookOfADistrictWithoutKeepers(t *testing.T) {
 		}
 	}
 }
+
+// A district that was restored while its keepers are off shows only what it has so far.
+func TestOnlyADistrictThatKnowsItsLatestBookConfirmsAnArchive(t *testing.T) {
+	t.Parallel()
+	v := newPaperVote(t, paperSpec())
+	v.file(v.returns(40, 10)...)
+	_, before := audit.CompareBook(t.Context(), v.Client(), v.published(top).Book)
+	withhold(v.Network, top, api.PaperName+"?", 0, 1, 2)
+	if _, after := audit.CompareBook(t.Context(), v.Client(), v.published(top).Book); !before || after {
+		t.Errorf("a sound district confirms it: %v, and a restored one: %v", before, after)
+	}
+}

@@ -190,15 +190,20 @@ func (b *Book) checkComplete(s *Seal) error {
 	if s.Withdrawn > 0 && !c.Complete(b.m, s) && c.Decide(b.m, s).Withdrawn { // for the paper that a withdrawal leaves uncounted
 		return cannotFile("towns in which the vote was withdrawn may have had enough voters on paper to matter. %s", b.nameOwing(b.Owing(s)))
 	}
-	unchecked := b.Unchecked(s)
+	return cmp.Or(b.checkRegistered(s, b.Unchecked(s)), b.checkWithinRolls(s, nil))
+}
+
+// checkRegistered holds the returns against the residents whom the seal has on paper, under each of its lines that has one of some returns.
+func (b *Book) checkRegistered(s *Seal, some []*Return) error {
+	c := b.Canvass()
 	for _, slot := range slices.Concat(s.Areas, s.Slots) {
 		registered := c.Sums[slot.Office].Registered - c.failedUnder(b.m, s, slot.Office).Registered
-		typed := slices.ContainsFunc(unchecked, func(r *Return) bool { return b.m.Covers(slot.Office, r.Town.Office) })
-		if (typed || !b.olderRules) && registered > slot.Paper && !HasPaperPolls(b.m, b.Referendum) {
+		concerned := slices.ContainsFunc(some, func(r *Return) bool { return b.m.Covers(slot.Office, r.Town.Office) })
+		if concerned && registered > slot.Paper && !HasPaperPolls(b.m, b.Referendum) {
 			return cannotFile("%s has %d residents registered for paper, but the returns of its towns have %d", b.m.Offices[slot.Office].ID, slot.Paper, registered)
 		}
 	}
-	return b.checkWithinRolls(s, nil)
+	return nil
 }
 
 // checkAllIn makes sure that no return is still to come.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"referendum/federation"
@@ -28,6 +29,8 @@ func (b *Book) Judge(f Filing, seal *SignedSeal, register *Register) error {
 		return nil
 	case seal.WithdrawnEverywhere(b.m):
 		return ErrWithdrawn
+	case f.Return == nil && f.Certificate.Version >= lateOrdersVersion: // a town's own office may have taken what its log does not allow
+		return cmp.Or(b.checkCertificate(f.Certificate, seal), b.checkRegistered(seal.Seal, b.AllReturns()))
 	case f.Return == nil:
 		return b.checkCertificate(f.Certificate, seal)
 	}

@@ -20,9 +20,15 @@ func NamesTowns(m *federation.Manifest) bool { return m.Version >= federation.St
 func (i Interruption) IsNotable() bool { return i.To.Sub(i.From) >= time.Second }
 
 // InterruptedTowns returns the towns at or beneath the seal's office that are known to list a notable interruption.
-func (s *Seal) InterruptedTowns() []int {
-	if slices.ContainsFunc(s.Evening.Interruptions, Interruption.IsNotable) {
-		return []int{s.Office}
+// The time before the vote opened is no part of one, although the evening of a very short vote can begin before its servers did.
+func (s *Seal) InterruptedTowns(m *federation.Manifest) []int {
+	for _, i := range s.Evening.Interruptions {
+		if opens := m.Referenda[s.Referendum].Opens; i.From.Before(opens) {
+			i.From = opens
+		}
+		if i.IsNotable() {
+			return []int{s.Office}
+		}
 	}
 	return s.InterruptedAt
 }
@@ -35,7 +41,7 @@ func (s *Seal) nameTownsOf(m *federation.Manifest, child *Seal) {
 	if m.Offices[child.Office].Municipal() && child.Withdrawn > 0 {
 		s.WithdrawnAt = append(s.WithdrawnAt, child.Office)
 	}
-	s.InterruptedAt = append(s.InterruptedAt, child.InterruptedTowns()...)
+	s.InterruptedAt = append(s.InterruptedAt, child.InterruptedTowns(m)...)
 }
 
 // withdrawInGaps adds those of some withdrawn towns that have failed, and so have no seal to say it.

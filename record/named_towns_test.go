@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -57,6 +58,18 @@ func TestATotalTellsWhereTheVoteWasWithdrawn(t *testing.T) {
 			if total.WithdrawnEverywhere(m) != (withdrawn != nil && !wentOn) {
 				t.Fatalf("it errs on whether the vote went on anywhere:\n%s", total.Statement.Body)
 			}
+		}
+	}
+}
+
+func TestATownThatStartedBeforeTheVoteOpenedWasNotInterrupted(t *testing.T) {
+	t.Parallel()
+	m := federationtest.New(federationtest.Flat(40)).Manifest
+	opens := m.Referenda[0].Opens
+	for over, towns := range map[time.Duration]int{-time.Second: 0, 999 * time.Millisecond: 0, time.Second: 1} {
+		seal := record.Seal{Evening: record.Evening{Interruptions: []record.Interruption{{From: opens.Add(-time.Minute), To: opens.Add(over)}}}}
+		if got := seal.InterruptedTowns(m); len(got) != towns {
+			t.Errorf("an interruption that ends %v after the opening names %v", over, got)
 		}
 	}
 }

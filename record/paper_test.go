@@ -397,3 +397,10 @@ func TestEachTownOfABoxIsHeldToItsOwnRegistered(t *testing.T) {
 	expectRefusal(t, "the same, past the office", b.CheckWithinRegister(excess.Return, log), "A itself has 40")
 	expectRefusal(t, "five fewer than H has", c.book().CheckRegister(b.Filings()[0].Return, log), "H itself has 35")
 }
+
+func TestNoCertificateIsTakenOfMorePaperVotersThanASealHas(t *testing.T) {
+	t.Parallel()
+	v := newThreeTowns(0, federation.Rule{})
+	seal, b := v.seal(counted(0, 0, 0, 0), counted(0, 0, 0, 0), counted(0, 0, 0, 0)), v.book(rt.PaperCount(v.Federation, "M0", 20, 15, 0, 0))
+	expectRefusal(t, "a return that its own office took", b.Judge(rt.Certified(v.Federation, must.Get(b.Certify(seal, ""))), seal, nil), "M0 has 0 residents registered")
+}

@@ -216,7 +216,7 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if seal.Weighed > 0 {
 		fmt.Fprintf(w, "  %10d  at most may have been kept out, which is all the non-voters in %d of those offices\n", seal.NonVoters, seal.Weighed)
 	}
-	if towns := seal.InterruptedTowns(); len(towns) > 0 {
+	if towns := seal.InterruptedTowns(m); len(towns) > 0 {
 		fmt.Fprintf(w, "  %10d  towns were interrupted around the deadline, and how many voters gave up there is not known\n", len(towns))
 	}
 	if missing := seal.Missing(); missing > 0 {

@@ -100,6 +100,9 @@ func (c *resultsCmd) show(ctx context.Context, source results.Source) error {
 			warn([]string{fmt.Sprintf("%s could not be read, so it is not known whether the totals above count %s", r.UnreadAbove[0].ID, r.Office.ID)})
 		}
 	}
+	if c.Format == "nist" { // which has no word for an office that could not be read
+		return notKnown(results.CheckKnownBeneath(all...))
+	}
 	return notKnown(results.CheckKnown(all...))
 }
 
@@ -145,7 +148,7 @@ func (c *resultsCmd) printRecords(m *federation.Manifest, languages map[string]t
 			return exitError{fmt.Sprintf("the record of %s is incomplete: %s could not be read. Try again, or use an archive", r.Referendum.ID, unread[0].ID), exitNotKnown}
 		}
 		if r.Record().Early {
-			fmt.Fprintf(os.Stderr, "The record of %s cannot be signed until the towns have made their returns.\n", r.Referendum.ID)
+			return exitError{fmt.Sprintf("the record of %s cannot be signed until the towns have made their returns", r.Referendum.ID), exitNotKnown}
 		}
 	}
 	return nil

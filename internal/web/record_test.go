@@ -50,6 +50,9 @@ func eventful(t *testing.T) *publictest.Network {
 func TestARecordHasAllThatIsToBeCertified(t *testing.T) {
 	n := eventful(t)
 	bodies, seal := crawl(t, resultsOf(n)), n.Offices[0].Referenda[0].Seal
+	if name := get(resultsOf(n), "/federal/TOP.seal").Header().Get("Content-Disposition"); !strings.Contains(name, "federal-TOP.seal") {
+		t.Errorf("the seal is saved as %q", name)
+	}
 	until := n.Manifest.Referenda[0].Closes.Add(2 * time.Hour).UTC().Format(time.RFC3339)
 	wantText(t, bodies, "/federal/O-0-0", "Voting was extended here until", until, "A power cut", "<dt>On paper</dt><dd>260 ")
 	wantText(t, bodies, "/federal/O-0-0.json", `"extended_until": "`+until, `"paper": 260`)

@@ -176,6 +176,7 @@ func (s resultsSite) result(a reply) {
 	case format == "record":
 		a.render("record.html", a.edition.recordPage(s.m, result))
 	default:
+		a.attach(result.Referendum.ID + "-" + name)
 		a.send(http.StatusOK, "application/octet-stream", func(body io.Writer) error {
 			_, err := body.Write(result.Seal.Statement.Append(nil))
 			return err

@@ -157,12 +157,17 @@ func (s *Snapshot) askAbove(ctx context.Context, source Source) {
 	if !slices.ContainsFunc(root.Questions(), func(referendum int) bool { return s.awaitsAllClear(part{referendum, s.Root}) }) {
 		return
 	}
-	for replica := range s.Manifest.Offices[root.Parent].Replicas {
-		if reading := ask(ctx, source, root.Parent, replica); reading.Err == nil && reading.Ready {
-			s.above = &reading.Status
-			return
+	s.above = askAnyReplica(ctx, source, root.Parent)
+}
+
+// askAnyReplica returns the status of an office outside the snapshot, or nil if no ready replica gives one.
+func askAnyReplica(ctx context.Context, source Source, office int) *api.Status {
+	for replica := range source.Manifest().Offices[office].Replicas {
+		if reading := ask(ctx, source, office, replica); reading.Err == nil && reading.Ready {
+			return &reading.Status
 		}
 	}
+	return nil
 }
 
 // leftOut reports whether a part, or an office above it up to a top, was recorded as failed.

@@ -1,10 +1,14 @@
 package monitor
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"time"
 
 	"referendum/api"
 	"referendum/federation"
+	"referendum/internal/base/figure"
 )
 
 // Hours are what a municipal office last said of the close of one referendum.
@@ -59,4 +63,41 @@ func (s *Snapshot) hearParent(o *Office) {
 			o.Hours[referendum] = h
 		}
 	}
+}
+
+// askDistricts gets the status of each district above the root, once its question was to close. Only
+// a district knows of the extensions in its other branches, for which every count waits.
+func (s *Snapshot) askDistricts(ctx context.Context, source Source) {
+	s.districts = map[int]*api.Status{}
+	for _, referendum := range s.Manifest.Offices[s.Root].Questions() {
+		q := &s.Manifest.Referenda[referendum]
+		if _, asked := s.districts[q.District]; !asked && q.District != s.Root && s.At.After(q.Closes) && !s.settled(part{referendum, s.Root}) {
+			s.districts[q.District] = askAnyReplica(ctx, source, q.District)
+		}
+	}
+}
+
+// lastPoll returns when the last poll of a referendum's district closes, as far as that is known. No count is out before then.
+func (s *Snapshot) lastPoll(referendum int) time.Time {
+	q := &s.Manifest.Referenda[referendum]
+	district := cmp.Or(s.offices[q.District].status, s.districts[q.District])
+	return slices.MaxFunc([]time.Time{q.LastPoll(), district.Referendum(q.ID).LastPoll()}, time.Time.Compare)
+}
+
+// moment gives a time in the zone of the vote, or in this machine's if the vote has none.
+func moment(m *federation.Manifest, t time.Time) string { return figure.Moment(inZone(m, t)) }
+
+func inZone(m *federation.Manifest, t time.Time) time.Time {
+	if m.Zone.Name == "" {
+		return t.Local()
+	}
+	return m.Local(t)
+}
+
+// Spell words a sentence, with its time in that zone too.
+func Spell(m *federation.Manifest, s figure.Sentence) string {
+	if s.At.IsZero() {
+		return s.String()
+	}
+	return s.Words + " " + moment(m, s.At) + "."
 }

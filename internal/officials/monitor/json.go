@@ -68,7 +68,7 @@ type officeJSON struct {
 // WriteJSON writes the view as one line. No list is cut short.
 func (v *View) WriteJSON(w io.Writer) error {
 	return json.NewEncoder(w).Encode(viewJSON{
-		Version: jsonVersion, Manifest: hex.EncodeToString(v.manifest[:]), At: v.At.UTC(),
+		Version: jsonVersion, Manifest: hex.EncodeToString(v.manifest.Hash[:]), At: v.At.UTC(),
 		Alarm: v.Verdict.Alarm, Headline: v.Verdict.Headline, Lines: each(v.Verdict.Lines, figure.Sentence.String),
 		Steps: each(v.Steps.Whole, func(s Step) stepJSON {
 			return stepJSON{s.Do, each(s.For.Whole, func(o *Office) string { return o.ID })}

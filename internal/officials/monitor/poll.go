@@ -51,6 +51,8 @@ type Snapshot struct {
 	counted map[townIn]bool // at some office
 	empty   map[part]bool   // by the slots that the parents have shown in this round
 	above   *api.Status     // of the root's parent, which is asked only while the root waits for the all-clear
+
+	districts map[int]*api.Status // see [Snapshot.askDistricts]
 }
 
 type answer struct {
@@ -107,6 +109,7 @@ func Poll(ctx context.Context, source Source, root int, before *Snapshot) (*Snap
 			s.adviseAfterClose(o)
 		}
 	}
+	s.askDistricts(ctx, source)
 	s.hearReturns()
 	s.sum(root)
 	return s, nil

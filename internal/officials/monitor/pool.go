@@ -58,12 +58,12 @@ func (o *Office) judgePools(m *federation.Manifest, now time.Time) (problems []s
 			o.Stranded += pool.Held
 			o.advise(fillPool + longer)
 			problems = append(problems, fmt.Sprintf("its pool for %s may miss the floor: it holds %d of the %d ballots that it needs by %s",
-				q.ID, pool.Held, m.Mixing.Floor, figure.Moment(h.Closes.Local())))
+				q.ID, pool.Held, m.Mixing.Floor, moment(m, h.Closes)))
 		case h.Closed && now.Before(h.PaperCloses):
 			o.Stranded += pool.Held
 			o.advise(callToPaper + longer)
 			problems = append(problems, fmt.Sprintf("its pool for %s has missed the floor: %s will be dropped unless their voters vote on paper by %s",
-				q.ID, figure.CountOf(pool.Held, "held ballot"), figure.Moment(h.PaperCloses.Local())))
+				q.ID, figure.CountOf(pool.Held, "held ballot"), moment(m, h.PaperCloses)))
 		}
 	}
 	return problems

@@ -71,11 +71,11 @@ func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record
 	})
 }
 
-// returns is nil while there is nothing to say of paper, or the top of the part is silent.
+// returns is nil while no office would take a return, while there is nothing to say of paper, or if the top of the part is silent.
 func (s *Snapshot) returns(referendum, office int) *Returns {
 	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
 	top := s.offices[office].Says(q.ID)
-	if top == nil || s.At.Before(q.PaperCloses) || s.At.Before(top.PaperCloses) {
+	if top == nil || s.At.Before(s.lastPoll(referendum)) || s.At.Before(top.LastPoll()) || top.Embargoed || top.MayBeOpen != nil {
 		return nil
 	}
 	r, book, all := &Returns{Awaited: []string{}, Undelivered: []string{}}, cmp.Or(top.Returns, &api.ReturnsStatus{}), s.under(office)
@@ -161,7 +161,10 @@ func (r *Returns) lines(id string) []figure.Sentence {
 	if r == nil {
 		return nil
 	}
-	lines := []figure.Sentence{figure.Say("Towns whose paper ballots in %s are counted: %s of %s", id, figure.Count(r.Returned), figure.Count(r.Towns))}
+	var lines []figure.Sentence
+	if r.Returned > 0 || !r.Certified { // or no town had any
+		lines = append(lines, figure.Say("Towns whose paper ballots in %s are counted: %s of %s", id, figure.Count(r.Returned), figure.Count(r.Towns)))
+	}
 	if len(r.Awaited) > 0 {
 		lines = append(lines, figure.Say("These have yet to run “referendum return”: %s", firstIDs(r.Awaited)))
 	}

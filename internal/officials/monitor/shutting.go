@@ -7,13 +7,15 @@ import (
 
 	"referendum/api"
 	"referendum/federation"
-	"referendum/internal/base/figure"
 )
 
 // This file tells officials of towns that were interrupted around the voters' deadline.
 
 const considerExtension = "It stays open for those who began by the deadline and keep trying, but not for anybody who gave up or could not begin. " +
 	"Find out whether residents can reach it. If they cannot, or could not at the deadline, order “referendum extend” before it closes."
+
+const extendOnceBack = "It is down at the voters' deadline, and takes no order meanwhile. Once it is back, it stays open for a short while, and only for those who keep trying. " +
+	"To let the others vote, order “referendum extend” in that time."
 
 // worthAnExtension is the length of an interruption after which some voters are likely to have given up.
 const worthAnExtension = 30 * time.Second
@@ -36,6 +38,9 @@ func (o *Office) judgeShutting(m *federation.Manifest, now time.Time) (problems 
 	for _, referendum := range m.Offices[o.Index].Questions() {
 		id, h := m.Referenda[referendum].ID, o.Hours[referendum]
 		said := o.shutting(id)
+		if !h.Heard && !h.Closed && now.After(m.Mixing.LastCallBefore(h.Closes).Add(-time.Minute)) && now.Before(h.Closes.Add(m.Mixing.Overtime)) {
+			o.advise(extendOnceBack)
+		}
 		if said == nil || h.Closed {
 			continue
 		}
@@ -49,7 +54,7 @@ func (o *Office) judgeShutting(m *federation.Manifest, now time.Time) (problems 
 		i := said.Interruptions[at]
 		o.advise(considerExtension)
 		problems = append(problems, fmt.Sprintf("voters in %s may have been unable to reach it for %v, from %s (%.20q)",
-			id, i.To.Sub(i.From).Round(time.Second), figure.Moment(i.From.Local()), i.Cause))
+			id, i.To.Sub(i.From).Round(time.Second), moment(m, i.From), i.Cause))
 	}
 	return problems
 }
@@ -72,10 +77,11 @@ func (o *Office) judgeSilence(m *federation.Manifest, referendum int, since, now
 	if o.status == nil || o.status.Referendum(q.ID) == nil || !since.After(q.Opens) || now.Sub(since) < suspectSilence {
 		return nil
 	}
-	expected := float64(o.status.Referendum(q.ID).TokensIssued) * until.Sub(since).Seconds() / since.Sub(q.Opens).Seconds()
+	voted := float64(o.status.Referendum(q.ID).TokensIssued)
+	expected := min(voted*until.Sub(since).Seconds()/since.Sub(q.Opens).Seconds(), float64(m.Electorate(o.Index, referendum))-voted)
 	if expected < fewestMissed {
 		return nil
 	}
 	o.advise(checkSilence)
-	return []string{fmt.Sprintf("it has heard no voter in %s since %s, and at its earlier rate about %.0f would have come", q.ID, figure.Moment(since.Local()), expected)}
+	return []string{fmt.Sprintf("it has heard no voter in %s since %s, and at its earlier rate about %.0f would have come", q.ID, moment(m, since), expected)}
 }

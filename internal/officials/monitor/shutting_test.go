@@ -60,6 +60,7 @@ func TestItNamesATownThatHasFallenSilentBeforeTheDeadline(t *testing.T) {
 		"a busy town":         {100, 20 * time.Minute, []string{"O-1: Its voters' network may have failed without a sign", "about 50 would have come"}},
 		"a quiet one":         {30, 20 * time.Minute, []string{calm}},
 		"a moment of silence": {3000, time.Minute, []string{calm}},
+		"most have voted":     {9970, 20 * time.Minute, []string{"about 30 would have come"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			last := time.Now().Add(-c.silent)
@@ -70,6 +71,7 @@ func TestItNamesATownThatHasFallenSilentBeforeTheDeadline(t *testing.T) {
 				}
 				return true
 			}, 2)
+			r.Manifest().Offices[r.Office("O-1")].Electorate = 10_000
 			wantText(t, r.poll(t, nil).View(0), c.want...)
 		})
 	}

@@ -14,10 +14,10 @@ import (
 // WriteText writes the view for a terminal.
 func (v *View) WriteText(out io.Writer) error {
 	w, n := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), figure.Count
-	fmt.Fprintf(w, "%s (%s) at %s\n", v.Name, v.ID, v.At.Format(time.TimeOnly+" MST"))
+	fmt.Fprintf(w, "%s (%s) at %s\n", v.Name, v.ID, inZone(v.manifest, v.At).Format(time.TimeOnly+" MST"))
 	fmt.Fprintf(w, "%s.\n", v.Verdict.Headline)
 	for _, line := range v.Verdict.Lines {
-		fmt.Fprintln(w, line)
+		fmt.Fprintln(w, Spell(v.manifest, line))
 	}
 	fmt.Fprintf(w, "Offices %s, with a warning %s, down %s. Replicas ready %s of %s.\n",
 		n(v.Offices), n(v.Warnings), n(v.Down), n(v.Ready), n(v.Replicas))

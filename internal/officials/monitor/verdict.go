@@ -65,7 +65,7 @@ func (s *Snapshot) census(all []*Office) (c census) {
 				unsure = true
 			}
 			if s.At.After(h.Closes) && s.At.Before(h.PaperCloses) && !s.ends[part{referendum, o.Index}].failed {
-				paper, c.lastPaper = append(paper, h.PaperCloses), slices.MaxFunc([]time.Time{c.lastPaper, h.PaperCloses}, time.Time.Compare)
+				paper, c.lastPaper = append(paper, h.PaperCloses), slices.MaxFunc([]time.Time{c.lastPaper, h.PaperCloses, s.lastPoll(referendum)}, time.Time.Compare)
 			}
 			if len(closes) > open && h.Closes.After(q.Closes) {
 				extended, c.lastClose = true, slices.MaxFunc([]time.Time{c.lastClose, h.Closes}, time.Time.Compare)
@@ -193,7 +193,7 @@ func (c *census) whileOpen() Verdict {
 
 func (c *census) whileOnPaper() Verdict {
 	verdict := Verdict{Headline: "Online voting has closed, and voting on paper goes on", Lines: []figure.Sentence{
-		{Words: "No count is published before the last paper poll closes, on", At: c.lastPaper},
+		{Words: "No count is published before the last poll of the district closes, on", At: c.lastPaper},
 	}}
 	if c.paper.down > 0 {
 		verdict.warn("Municipal offices that are down, so that their desks can take no card: %s", figure.Count(c.paper.down))

@@ -28,7 +28,7 @@ type View struct {
 	Releases  []Release // at any depth
 	Pages     []Page
 
-	manifest [32]byte
+	manifest *federation.Manifest
 	all      []*Office // this office and its descendants
 }
 
@@ -91,7 +91,7 @@ func (p Progress) Turnout() string {
 // View returns the view from an office that the snapshot covers.
 func (s *Snapshot) View(office int) *View {
 	m := s.Manifest
-	v := &View{Office: &s.offices[office], At: s.At, Took: s.Took, manifest: m.Hash, all: s.under(office)}
+	v := &View{Office: &s.offices[office], At: s.At, Took: s.Took, manifest: m, all: s.under(office)}
 	for i := range v.answers {
 		v.Own = append(v.Own, s.replica(federation.ReplicaID{Office: office, Replica: i}))
 	}
@@ -227,8 +227,10 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 		return []Holdup{{o, "cannot count, since another closing of its own is recorded at " + s.holders(p.office, r.OtherClosing)}}
 	case r != nil && r.Holders != nil:
 		return []Holdup{{o, "has closed, and waits for its holders " + s.holders(p.office, r.Holders)}}
+	case o.Health == Down && s.isWithdrawn(p):
+		return []Holdup{{o, "is down, and its vote was withdrawn"}}
 	case o.Health == Down && o.Hours[p.referendum].Closes.After(s.At):
-		return []Holdup{{o, "is down, and was extended until " + figure.Moment(o.Hours[p.referendum].Closes.Local())}}
+		return []Holdup{{o, "is down, and was extended until " + moment(s.Manifest, o.Hours[p.referendum].Closes)}}
 	case o.Health == Down:
 		return []Holdup{{o, "is down"}}
 	case s.unheard(p):
@@ -245,17 +247,27 @@ func (s *Snapshot) holdups(p part) (found []Holdup) {
 	case found != nil:
 		return found
 	case r.Phase == api.Closed && r.PaperCloses.After(s.At):
-		return []Holdup{{o, "takes paper ballots until " + figure.Moment(r.PaperCloses.Local())}}
+		return []Holdup{{o, "takes paper ballots until " + moment(s.Manifest, r.PaperCloses)}}
+	case r.Embargoed && s.lastPoll(p.referendum).After(s.At):
+		return []Holdup{{o, "has closed, and keeps its count back for the district's last poll, which closes on " + moment(s.Manifest, s.lastPoll(p.referendum))}}
 	case r.Embargoed:
 		return []Holdup{{o, "has closed, and keeps its count back until its parent says that all polls of the district have"}}
 	case r.Closes.After(s.At):
-		return []Holdup{{o, "takes votes until " + figure.Moment(r.Closes.Local()) + ", by an extension"}}
+		return []Holdup{{o, "takes votes until " + moment(s.Manifest, r.Closes) + ", by an extension"}}
 	case doors != nil && doors.Shuts.After(s.At):
-		return []Holdup{{o, "stays open after an interruption, until " + figure.Moment(doors.Shuts.Local()) + " if that is over"}}
+		return []Holdup{{o, "stays open after an interruption, until " + moment(s.Manifest, doors.Shuts) + " if that is over"}}
 	case s.Manifest.Offices[p.office].Municipal() && o.Queue+o.InFlight > 0:
 		return []Holdup{{o, "is still serving its line"}}
 	}
 	return []Holdup{{o, "has not sealed"}}
+}
+
+// isWithdrawn reports whether an office above a town has logged its withdrawal.
+func (s *Snapshot) isWithdrawn(p part) bool {
+	return slices.ContainsFunc(s.Manifest.Ancestors(p.office), func(above int) bool {
+		said := s.offices[above].Says(s.Manifest.Referenda[p.referendum].ID)
+		return said != nil && slices.Contains(said.WithdrawnAt, s.offices[p.office].ID)
+	})
 }
 
 // waitsForOthers reports whether an office is only held by the embargo, and is not itself a cause of it.

@@ -41,7 +41,9 @@ func stoppedWith(t *testing.T, m *federation.Manifest, office int, name string, 
 func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	t.Parallel()
 	const town, top = 0, 1
-	f := federationtest.New(federationtest.Flat(40))
+	spec := federationtest.Flat(40)
+	spec.Offices[town].Paper = 35
+	f := federationtest.New(spec)
 	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
 	box.Close(federationtest.Closes, true)
 	n.SealLog(box.Seal())

@@ -89,7 +89,9 @@ func (c *circle) info(version int) circleInfo {
 // A certificate counts them, since it is given only where the withdrawal cannot have changed the outcome.
 func (c *circle) isWithdrawn() bool {
 	everywhere := c.of.Seal != nil && c.of.Seal.WithdrawnEverywhere(c.m)
-	return !c.of.Certified() && (everywhere || slices.ContainsFunc(c.boxes, func(b box) bool { return b.Count != nil && (b.Count.Withdrawn > 0 || b.Count.WithdrawnUnknown) }))
+	return !c.of.Certified() && (everywhere || slices.ContainsFunc(c.boxes, func(b box) bool {
+		return slices.Contains(c.of.WithdrawnAt, b.ID) || b.Count != nil && (b.Count.Withdrawn > 0 || b.Count.WithdrawnUnknown)
+	}))
 }
 
 func (c *circle) result(version int) *resultData {

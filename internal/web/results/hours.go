@@ -38,6 +38,16 @@ func (r *Reader) askParentsForHours(ctx context.Context, result *Result, areas [
 	_ = group.Wait() // a glance fails only once the reader has gone
 }
 
+// askDistrictForHours learns when the last poll closes in any branch, since every count waits for that.
+func (r *Reader) askDistrictForHours(ctx context.Context, result *Result) {
+	if result.Office.ID == result.Referendum.District || !result.mayBeOpen() {
+		return
+	}
+	if district, err := r.glances.get(ctx, key{office: result.question().District}); err == nil {
+		result.lastPoll = district.Says(result.Referendum.ID).LastPoll()
+	}
+}
+
 // later returns the later of a known extension and a closing time that was named. It is zero if neither is an extension.
 func (q *Referendum) later(known, named time.Time) time.Time {
 	if named.After(known) && named.After(q.Closes) {

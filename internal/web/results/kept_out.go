@@ -49,7 +49,7 @@ func (r *Result) withNotices() record.Decision {
 // At a town that was interrupted, that is every non-voter for good, since one who gave up leaves no notice.
 func (r *Result) mayYetChange() bool {
 	final := maps.Clone(r.notices.final)
-	for _, town := range r.Seal.InterruptedTowns() {
+	for _, town := range r.Seal.InterruptedTowns(r.m) {
 		delete(final, town)
 	}
 	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, final, r.notices.marked...).CouldChange

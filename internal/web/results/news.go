@@ -48,6 +48,12 @@ func (r *Result) news() *News {
 		return r.newNews("state.failed", say(either(o.Paper == nil, "news.failed", "news.failed.paper")))
 	case o.withdrawn:
 		return r.newNews("news.withdrawn", say("news.withdrawn.why"))
+	case r.inParent != nil:
+		var counts []string
+		for option, n := range r.inParent.Counts {
+			counts = append(counts, r.l.Say("news.inParent.option", "option", r.Referendum.Options[option], "count", n))
+		}
+		return r.newNews("news.counted", figure.Sentence{Words: r.l.Say("news.inParent", "name", o.Name, "counts", strings.Join(counts, "; "))})
 	case o.Cause == OtherVote:
 		return r.newNews("news.otherVote", say("news.otherVote.why"), say("news.useArchive"))
 	case o.Cause == OtherKeys:
@@ -56,6 +62,9 @@ func (r *Result) news() *News {
 		return r.newNews("cause.not_archived", say("news.notArchived"))
 	}
 	news := r.timetable()
+	if own := []time.Time{r.at, r.Referendum.Closes, r.lastPaperClose(), o.ExtendedUntil, o.ExtendedBeneath}; r.lastPoll.After(slices.MaxFunc(own, time.Time.Compare)) {
+		news.Lines = append(news.Lines, figure.Sentence{Words: r.l.Say("time.lastPoll"), At: r.lastPoll})
+	}
 	if r.WithdrawnAt != nil {
 		news.Lines = append(news.Lines, figure.Sentence{Words: strings.TrimSuffix(r.l.Say("caveat.withdrawn", "count", r.withdrawnFor), ".")})
 	}

@@ -33,7 +33,7 @@ func WriteNIST(w io.Writer, results ...*Result) error {
 	var notes []string
 	complete, certified, detailed := true, true, false
 	for _, r := range results {
-		contests, notes = append(contests, r.contest()), append(notes, r.nistNote())
+		contests, notes = append(contests, r.contest()), append(notes, r.nistNote()+r.nistUnread())
 		complete, certified, detailed = complete && r.complete(), certified && r.Certified(), detailed || r.Beneath != nil
 		opens = slices.MinFunc([]time.Time{opens, r.Referendum.Opens}, time.Time.Compare)
 		lastDay = max(lastDay, PollingDay(m, r.referendum))
@@ -178,6 +178,14 @@ func (r *Result) nistNote() string {
 	}
 	if r.Office.State == Excluded {
 		note += " " + r.Note(r.Office) + "."
+	}
+	return note
+}
+
+// nistUnread names the offices whose figures could not be read, since the format would give them as having none.
+func (r *Result) nistUnread() (note string) {
+	for _, a := range r.unreadAreas() {
+		note += fmt.Sprintf(" %s: %s.", a.ID, r.Note(a))
 	}
 	return note
 }

@@ -29,7 +29,7 @@ func (r *Result) PaperWords() (sentences []string) {
 		say(!all.Unread && !slices.ContainsFunc(r.Beneath, func(a Area) bool { return a.Paper != nil }), "paper.none")
 	}
 	if c := all.Certificate; c != nil {
-		say(true, "paper.certified", "hash", c.Hash)
+		say(!all.Unread, "paper.certified", "hash", c.Hash)
 		say(c.Reason != "", "paper.reason", "reason", c.Reason)
 		say(all.Later > 0, "paper.later", "count", all.Later)
 	}
@@ -74,6 +74,15 @@ func (r *Result) ReturnNote(made Return) string {
 		notes = append(notes, r.l.Say("return.unopened"))
 	case made.Includes != nil:
 		notes = append(notes, r.l.Say("return.includes", "names", r.names(made.Includes)))
+	}
+	if made.Count != nil { // so that the row adds up
+		c := record.PaperCount(*made.Count)
+		if c.Ballots() > made.Received {
+			notes = append(notes, r.l.Say("return.hosted", "count", c.Ballots()-made.Received))
+		}
+		if c.Blank+c.Invalid+c.Contested > 0 {
+			notes = append(notes, r.l.Say("return.others", "blank", c.Blank, "invalid", c.Invalid, "contested", c.Contested))
+		}
 	}
 	return strings.TrimSpace(strings.Join(append(notes, r.reasonOf(made)), " "))
 }

@@ -111,9 +111,7 @@ func (p *plainCount) step(r *rand.Rand, f *federationtest.Federation, c *canvass
 	town, yes := countingTowns[r.IntN(len(countingTowns))], r.Uint64N(25)
 	p.latest[town] = [2]uint64{yes, 50 - yes}
 	p.revisions[town]++
-	figures := rt.Revised(rt.PaperCount(f, town, yes, 50-yes, 0), p.revisions[town])
-	figures.Registered = 0 // as the seals say
-	c.file(rt.Returned(f, figures))
+	c.file(rt.Returned(f, rt.Revised(rt.PaperCount(f, town, yes, 50-yes, 0), p.revisions[town])))
 }
 
 func (p *plainCount) check(r *results.Result, districtAnswers bool) error {

@@ -115,6 +115,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	result, here := newResult(r.m, referendum), key{referendum, office}
 	if office != r.m.Referenda[referendum].District && result.mayBeOpen() {
 		r.glances.start(key{office: r.m.Offices[office].Parent}) // so that a silent parent costs one wait
+		r.glances.start(key{office: result.question().District})
 	}
 	if q := result.question(); record.TakesReturns(r.m) && result.at.After(q.Closes) {
 		r.ledgers.start(key{referendum, q.District}) // so that a silent district costs one wait
@@ -138,7 +139,7 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		for _, town := range seal.WithdrawnAt {
 			result.WithdrawnAt = append(result.WithdrawnAt, r.m.Offices[town].ID)
 		}
-		for _, town := range seal.InterruptedTowns() {
+		for _, town := range seal.InterruptedTowns(r.m) {
 			result.InterruptedAt = append(result.InterruptedAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, referendum)})
 		}
 		if result.Office.municipal {
@@ -147,6 +148,11 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	}
 	if result.Office.Count == nil {
 		result.UnreadAbove = nil // there is no count that a total could leave out
+		if nearest != nil && result.Failure == nil {
+			if slot, sealed := nearest.Slot(office); sealed && !slot.Failed {
+				result.inParent = &slot
+			}
+		}
 		r.explain(ctx, here, result)
 	}
 	if seal == nil && nearest != nil && result.WithdrawnAt == nil { // a failed town's withdrawal is in the seals above it
@@ -192,6 +198,10 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 		r.findWithdrawals(ctx, here, result)
 		return
 	}
+	if result.inParent != nil {
+		result.Voting = Closed
+		return
+	}
 	if o.State != NotSealed && o.Cause != NoReply {
 		return
 	}
@@ -199,6 +209,7 @@ func (r *Reader) explain(ctx context.Context, here key, result *Result) {
 		result.WaitsFor = r.waitsFor(ctx, here, result.Failure)
 	}
 	r.findDelays(ctx, here.referendum, result)
+	r.askDistrictForHours(ctx, result)
 	r.askParentsForHours(ctx, result, append(pointers(result.WaitsFor), o))
 	if result.at.Before(o.ExtendedUntil) {
 		result.Voting, result.WaitsFor = Open, nil

@@ -86,7 +86,9 @@ type Result struct {
 	canvass      record.Canvass
 	at           time.Time // when it was read
 	l            *texts.Language
-	withdrawnFor uint64 // the electorate of WithdrawnAt
+	withdrawnFor uint64       // the electorate of WithdrawnAt
+	lastPoll     time.Time    // of the whole district, if the office is beneath that and has no count
+	inParent     *record.Slot // what its parent's seal has of it, if its own cannot be read
 }
 
 // A Referendum is the question, as the manifest has it.
@@ -101,6 +103,7 @@ type Referendum struct {
 	Blank        []int     `json:"blank,omitempty"`   // the options that count for neither side
 	Opens        time.Time `json:"opens"`
 	Closes       time.Time `json:"closes"`
+	PaperCloses  time.Time `json:"paper_closes,omitzero"`
 
 	quorum, majority figure.Threshold
 }
@@ -246,7 +249,7 @@ func newResult(m *federation.Manifest, referendum int) *Result {
 	return &Result{
 		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
 		Referendum: Referendum{
-			ID: q.ID, District: m.Offices[q.District].ID, Classes: classes, Opens: q.Opens, Closes: q.Closes,
+			ID: q.ID, District: m.Offices[q.District].ID, Classes: classes, Opens: q.Opens, Closes: q.Closes, PaperCloses: q.PaperCloses,
 			Proposal: proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
 		},
 	}
@@ -296,7 +299,7 @@ func (c *Count) noteTowns(m *federation.Manifest, seal *record.Seal, office int)
 	}
 	if record.NamesTowns(m) || m.Version >= federation.LineageVersion && m.Offices[seal.Office].Municipal() {
 		c.Interrupted = new(uint64)
-		for _, town := range seal.InterruptedTowns() {
+		for _, town := range seal.InterruptedTowns(m) {
 			if m.Covers(office, town) {
 				*c.Interrupted++
 			}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"referendum/api"
+	"referendum/federation"
 	"referendum/record"
 )
 
@@ -44,6 +45,9 @@ func (r *Reader) findRoll(result *Result, towns []int) {
 	roll.RollChanges, result.Roll = result.Seal.Roll.Plus(late[result.Office.ID]), roll
 	for _, a := range append(pointers(result.Beneath), &result.Office) {
 		a.notePaperHours(extensions[a.ID])
+		if a.municipal && unasked[a.ID] && r.m.Version >= federation.LineageVersion { // which can extend the paper polls alone
+			a.ExtensionsUnknown = true
+		}
 		if sum, counted := late[a.ID]; a.Count != nil && (counted || towns == nil) && !unasked[a.ID] {
 			a.Roll = new(a.Count.roll.Plus(sum))
 		}
@@ -82,6 +86,14 @@ func archivedLate(r api.Reader, referendum int) Late {
 		}
 	}
 	return Late{Amended: record.Amended{Paper: tally.Paper, RollChanges: tally.Roll}, Known: true, Extension: extension}
+}
+
+// onPaper returns how many residents are known to be registered for paper, by the seal of the result's office and since.
+func (r *Result) onPaper() *uint64 {
+	if sealed := r.Office.Count.Paper; sealed == nil || r.Roll == nil {
+		return sealed
+	}
+	return new(*r.Office.Count.Paper + r.Roll.LatePaper)
 }
 
 func (r *Result) rollWords() string {

@@ -39,6 +39,10 @@ func TestChangesOfTheRollsAreAddedUpFromBeforeAndAfterTheSeal(t *testing.T) {
 			t.Errorf("%q is not in %q", words, r.Roll.Words)
 		}
 	}
+	wantWords(t, r, "On paper: 7.")
+	if unread := read(t, n, "TOP", results.Full).Record().Unread; len(unread) != 1 || unread[0].ID != "M1" {
+		t.Errorf("a record lacks the extensions of the paper polls of M1, and says that of %+v", unread)
+	}
 	var sheet strings.Builder
 	must.Do(results.WriteCSV(&sheet, r))
 	if *r.Beneath[0].Roll != (record.RollChanges{Newcomers: 2, Reinstated: 4}) || r.Beneath[1].Roll != nil || r.Office.Roll != nil || !strings.Contains(sheet.String(), ",2,0,0,4") {

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 
 	"referendum/internal/base/figure"
+	"referendum/internal/officials/monitor"
 )
 
 const barWidth = 30
@@ -64,7 +65,7 @@ func (r *Result) writeOwn(w io.Writer) {
 		fmt.Fprintf(w, "Gave no answer: %s. Asked in time and not served: %s.\n", figure.Count(*c.NoAnswer), figure.Count(*c.NotServed))
 	}
 	if c.Paper != nil && r.Office.Paper == nil { // the returns also have those who came after the seal
-		fmt.Fprintf(w, "On paper: %s. ", figure.Count(*c.Paper))
+		fmt.Fprintf(w, "On paper: %s. ", figure.Count(*r.onPaper()))
 	}
 	if c.Uncounted != nil {
 		fmt.Fprintf(w, "Non-voters in offices that could not count their line: %s.\n", figure.Count(*c.Uncounted))
@@ -93,13 +94,7 @@ func (r *Result) writeOwn(w io.Writer) {
 	fmt.Fprintf(w, "Seal %s\n", c.Seal)
 }
 
-// spell gives a sentence's time in the zone of the vote, or in this machine's if the vote has none.
-func (r *Result) spell(s figure.Sentence) string {
-	if s.At.IsZero() || r.m.Zone.Name == "" {
-		return s.String()
-	}
-	return s.Words + " " + figure.Moment(r.m.Local(s.At)) + "."
-}
+func (r *Result) spell(s figure.Sentence) string { return monitor.Spell(r.m, s) }
 
 func (r *Result) writeNews(w io.Writer) {
 	fmt.Fprintf(w, "%s.\n", r.News.Headline)

@@ -46,13 +46,19 @@ func CheckKnown(all ...*Result) error {
 func CheckKnownBeneath(all ...*Result) error {
 	all = slices.DeleteFunc(slices.Clone(all), func(r *Result) bool { return r.isLostDistrict(all) })
 	for _, r := range all {
-		for _, a := range slices.Concat([]Area{r.Office}, r.Beneath) {
-			if (a.State == Unknown || a.Count != nil && a.Count.WithdrawnUnknown) && !a.lost && r.Failure == nil {
-				return fmt.Errorf("the result may lack figures of %s. %s: %s", r.Referendum.ID, a.ID, r.Note(a))
-			}
+		if unread := r.unreadAreas(); len(unread) > 0 {
+			return fmt.Errorf("the result may lack figures of %s. %s: %s", r.Referendum.ID, unread[0].ID, r.Note(unread[0]))
 		}
 	}
 	return CheckKnown(all...)
+}
+
+// unreadAreas returns those of a result that count toward its total, and whose figures are not known.
+func (r *Result) unreadAreas() []Area {
+	return slices.DeleteFunc(slices.Concat([]Area{r.Office}, r.Beneath), func(a Area) bool {
+		unread := a.State == Unknown || a.Count != nil && a.Count.WithdrawnUnknown
+		return !unread || a.lost || r.Failure != nil
+	})
 }
 
 // isLostDistrict reports whether a result is that of a silent district which another result has as failed.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"referendum/api"
 	"referendum/internal/base/figure"
 	"referendum/internal/officials/monitor"
 )
@@ -58,12 +59,17 @@ func (r *Reader) holdups(ctx context.Context, here key) ([]holdup, error) {
 		return nil, nil
 	}
 	r.seals.start(here) // so that a silent office costs one wait
+	r.glances.start(key{office: here.office})
 	fillings, err := r.fillings.get(ctx, here)
+	var mayBeOpen []string // while there are any, its other children only wait for those
+	if o, _ := r.glances.get(ctx, key{office: here.office}); o != nil {
+		mayBeOpen = cmp.Or(o.Says(r.m.Referenda[here.referendum].ID), &api.ReferendumStatus{}).MayBeOpen
+	}
 	found := make([][]holdup, len(fillings))
 	var group errgroup.Group
 	group.SetLimit(readAtOnce)
 	for slot, f := range fillings {
-		if !f.Empty() {
+		if !f.Empty() || mayBeOpen != nil && !slices.Contains(mayBeOpen, r.m.Offices[office.Children[slot]].ID) {
 			continue
 		}
 		group.Go(func() error {

@@ -199,7 +199,7 @@ func (r *Result) Figures() (figures []Figure) {
 		add("uncounted", c.Uncounted)
 	}
 	if r.Office.Paper == nil {
-		add("paper", c.Paper)
+		add("paper", r.onPaper())
 	}
 	return figures
 }
