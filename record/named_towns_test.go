@@ -13,6 +13,26 @@ import (
 	rt "referendum/record/recordtest"
 )
 
+// randomFilling has a fifth of the offices fail. All parents have heard of the withdrawn towns.
+func randomFilling(rng *rand.Rand, f *federationtest.Federation, office int, withdrawn []int) record.Filling {
+	m := f.Manifest
+	if office != m.Top && rng.IntN(5) == 0 {
+		return rt.Failed(f, 0, office, "flooded")
+	}
+	if m.Offices[office].Municipal() {
+		seal := *rt.Sealed(f, 0, office, 0, 0, 0).Seal.Seal
+		if slices.Contains(withdrawn, office) {
+			seal.Withdrawn = seal.Electorate
+		}
+		return record.Filling{Seal: rt.Sign(f, &seal)}
+	}
+	var slots []record.Filling
+	for _, child := range m.Offices[office].Children {
+		slots = append(slots, randomFilling(rng, f, child, withdrawn))
+	}
+	return record.Filling{Seal: rt.Sign(f, must.Get(record.Combine(m, 0, office, slots, withdrawn...)))}
+}
+
 // Any towns are withdrawn, and any offices fail. What the total says of an office is true, and under today's manifest it always says.
 func TestATotalTellsWhereTheVoteWasWithdrawn(t *testing.T) {
 	t.Parallel()
@@ -29,25 +49,7 @@ func TestATotalTellsWhereTheVoteWasWithdrawn(t *testing.T) {
 					withdrawn = append(withdrawn, office)
 				}
 			}
-			var fill func(office int) record.Filling
-			fill = func(office int) record.Filling {
-				if office != m.Top && rng.IntN(5) == 0 {
-					return rt.Failed(f, 0, office, "flooded")
-				}
-				if m.Offices[office].Municipal() {
-					seal := *rt.Sealed(f, 0, office, 0, 0, 0).Seal.Seal
-					if slices.Contains(withdrawn, office) {
-						seal.Withdrawn = seal.Electorate
-					}
-					return record.Filling{Seal: rt.Sign(f, &seal)}
-				}
-				var slots []record.Filling
-				for _, child := range m.Offices[office].Children {
-					slots = append(slots, fill(child))
-				}
-				return record.Filling{Seal: rt.Sign(f, must.Get(record.Combine(m, 0, office, slots, withdrawn...)))}
-			}
-			total := fill(m.Top).Seal
+			total := randomFilling(rng, f, m.Top, withdrawn).Seal
 			for office := range m.Offices {
 				want := 40 * uint64(len(slices.DeleteFunc(slices.Clone(withdrawn), func(town int) bool { return !m.Covers(office, town) })))
 				if got, known := total.WithdrawnUnder(m, office); known && got != want || !known && record.NamesTowns(m) {

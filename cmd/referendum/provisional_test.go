@@ -33,7 +33,9 @@ func TestARecordThatCannotBeSignedExitsWith3(t *testing.T) {
 	n.SealLog(box.Seal())
 	n.SealParent(1, 0)
 	var err error
-	printedBy(t, func() { err = (&resultsCmd{Format: "record", Language: "en"}).show(t.Context(), results.Live(n.Client())) })
+	printedBy(t, func() {
+		err = (&resultsCmd{Format: "record", Language: "en"}).show(t.Context(), results.Live(n.Client()))
+	})
 	if exit := (exitError{}); !errors.As(err, &exit) || exit != (exitError{"the record of federal cannot be signed until the towns have made their returns", exitNotKnown}) {
 		t.Errorf("it ends with %v", err)
 	}

@@ -316,7 +316,7 @@ class Walk {
         this.note(children[i], `recorded as failed, with an electorate of ${seal.electorate(slot.child)}: ${JSON.stringify(reason)}`);
       }),
     );
-    checkNamedTowns(this.m, seal, sealed);
+    checkNamedTowns(this.m, referendum, seal, sealed);
     for (const town of seal.office === referendum.district ? seal.withdrawnAt : []) {
       if (seal.gaps.some((gap) => within(town, gap))) this.note(newPart(town, referendum, false), "the vote was WITHDRAWN there before it failed, as the offices above it say");
     }

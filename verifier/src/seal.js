@@ -165,15 +165,16 @@ function takeTowns(lines, m, office, key) {
 /**
  * Checks what a parent's seal says of withdrawn and interrupted towns. Of a town in a gap, that is the parent's word.
  * @param {Manifest} m
+ * @param {Referendum} referendum
  * @param {Seal} seal
  * @param {Seal[]} children Those that have sealed.
  */
-export function checkNamedTowns(m, seal, children) {
+export function checkNamedTowns(m, { opens }, seal, children) {
   /** @type {(is: (child: Seal) => boolean) => Office[]} */
   const own = (is) => children.filter((child) => m.version >= 7 && child.slots.length === 0 && is(child)).map(({ office }) => office);
   const withdrawn = [...children.flatMap(({ withdrawnAt }) => withdrawnAt), ...own((town) => town.withdrawn > 0)];
   const failed = seal.withdrawnAt.filter((town) => !withdrawn.includes(town) && seal.electorate(town) > 0 && seal.gaps.some((gap) => within(town, gap)));
-  const interrupted = [...children.flatMap(({ interruptedAt }) => interruptedAt), ...own(({ evening }) => evening.interruptions.some(({ from, to }) => to - from >= 1000))];
+  const interrupted = [...children.flatMap(({ interruptedAt }) => interruptedAt), ...own(({ evening }) => evening.interruptions.some(({ from, to }) => to - Math.max(from, opens) >= 1000))];
   const sorted = (/** @type {Office[]} */ towns) => idsOf(towns.sort((a, b) => a.index - b.index));
   must(seal.withdrawn === sum(children.map((child) => child.withdrawn)) + sum(failed.map(seal.electorate)), "its withdrawn voters are not its children's");
   must(idsOf(seal.withdrawnAt) === sorted([...withdrawn, ...failed]) && idsOf(seal.interruptedAt) === sorted(interrupted), "the towns that it names are not its children's");

@@ -29,7 +29,7 @@ import { bytes, cat, list } from "./wire.js";
  * @property {Buffer[]} [signed] What else a replica of TOWN holds.
  * @property {{run: Buffer, evidence: Buffer, verdict: Buffer}[]} [blames]
  */
-/** @typedef {{line: string, filling: Buffer}} Child */
+/** @typedef {{line: string, filling: Buffer, named?: string}} Child */
 
 /** Entry 0 is the batch of the first, with 22 ballots, and entry 23 that of the second, with 24. */
 export const honestRuns = [new Shuffle({ term: 1, first: 0, absent: [3], missing: [9] }), new Shuffle({ term: 2, first: 24 })];
@@ -148,7 +148,10 @@ class Publisher {
     if (version >= 5) this.put(id, "referenda/rail/paper", Buffer.from(`referendum paper v1\nmanifest ${hex(m.hash)}\nreferendum rail\noffice ${id}\nfilings 0\n`));
     const total = [...text.matchAll(/^(?:tokens|counts|no-answer|not-served|paper|uncounted|lodged|spoilt) (.*)/gm)].map((match) => match[1]);
     total.push(...(text.match(/^(?:cut-short|non-voters) .*/gm) ?? []));
-    return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal) };
+    const isLong = (/** @type {string[]} */ [, from, to]) => Date.parse(to) - Math.max(Date.parse(from), m.referenda[0].opens) >= 1000;
+    const own = m.version >= 7 && [...text.matchAll(/^interrupted \S+ (\S+) (\S+)$/gm)].some(isLong) ? [`interrupted-at ${id}\n`] : [];
+    const named = (text.match(/^interrupted-at .*\n/gm) ?? own).join("");
+    return { line: `sealed ${id} ${hex(sha256(text))} ${total.join(" ")}\n`, filling: cat(u8(1), seal), named };
   }
 
   /** @returns {Child} */
@@ -186,6 +189,6 @@ class Publisher {
     const cutShort = sum(lines.map((line) => Number(line.match(/cut-short (\d+)/)?.[1] ?? 0)));
     const [weighed, nonVoters] = [1, 2].map((i) => sum(lines.map((line) => Number(line.match(/non-voters (\d+) (\d+)/)?.[i] ?? 0))));
     const marks = (cutShort ? `cut-short ${cutShort}\n` : "") + (weighed ? `non-voters ${weighed} ${nonVoters}\n` : "");
-    return this.seal(id, `${sealText(id, lines, total)}${marks}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
+    return this.seal(id, `${sealText(id, lines, total)}${marks}${children.map(({ named }) => named ?? "").join("")}${lines.join("")}${areas}gap ISLE ${electorates.ISLE}\n`);
   }
 }

@@ -97,7 +97,8 @@ test("a withdrawal needs version 5, is the last order, and leaves all who have n
   const withdraw = (office = "TOWN") => order("withdrawal", `office ${office}\nreason Un refuso\n`);
   const uncounted = (/** @type {string} */ text) => text.replace("uncounted 0", "uncounted 44");
   const withdrawn = (/** @type {string} */ text) => text.replace(/uncounted \d+\n(lodged \d+\nspoilt \d+\n)?/, "$&withdrawn 90\n");
-  const seal = { TOWN: (/** @type {string} */ text) => withdrawn(uncounted(text)), MID: withdrawn, TOP: withdrawn };
+  const above = (/** @type {string} */ text) => withdrawn(text).replace("withdrawn 90\n", version >= 7 ? "$&withdrawn-at TOWN\n" : "$&");
+  const seal = { TOWN: (/** @type {string} */ text) => withdrawn(uncounted(text)), MID: above, TOP: above };
   const archive = (/** @type {Buffer[]} */ ...tail) => written(t, publish({ entries: (e) => e.push(...tail), seal }));
   const sealedAs = (/** @type {import("./publish.js").Story["seal"]} */ other) => written(t, publish({ entries: (e) => e.push(withdraw()), seal: other }));
   if (version < 5) {

@@ -132,31 +132,14 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	seal = r.withDropped(ctx, seal)
 	result.Office = r.area(here, r.countOf(seal), err, result.Failure)
 	if seal != nil {
-		result.Seal = seal
-		for _, gap := range seal.Gaps {
-			result.Gaps = append(result.Gaps, r.failed(key{referendum, gap.Office}, record.Filling{}))
-		}
-		for _, town := range seal.WithdrawnAt {
-			result.WithdrawnAt = append(result.WithdrawnAt, r.m.Offices[town].ID)
-		}
-		for _, town := range seal.InterruptedTowns(r.m) {
-			result.InterruptedAt = append(result.InterruptedAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, referendum)})
-		}
+		r.takeSeal(result, seal)
 		if result.Office.municipal {
 			r.findExtensions(ctx, here, seal, &result.Office, depth)
 		}
-	}
-	if result.Office.Count == nil {
+	} else {
 		result.UnreadAbove = nil // there is no count that a total could leave out
-		if nearest != nil && result.Failure == nil {
-			if slot, sealed := nearest.Slot(office); sealed && !slot.Failed {
-				result.inParent = &slot
-			}
-		}
+		result.takeSealAbove(office, nearest)
 		r.explain(ctx, here, result)
-	}
-	if seal == nil && nearest != nil && result.WithdrawnAt == nil { // a failed town's withdrawal is in the seals above it
-		result.noteWithdrawn(slices.DeleteFunc(slices.Clone(nearest.WithdrawnAt), func(town int) bool { return !r.m.Covers(office, town) }))
 	}
 	if depth != Alone {
 		lost := result.Failure != nil && seal == nil // its own total then has only paper
@@ -188,6 +171,30 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 	result.Amendments = api.AmendmentsUnder(r.m, office)
 	result.word(english(), result.question().Wording())
 	return result, ctx.Err()
+}
+
+// takeSeal gives a result its own seal, and the offices that the seal names.
+func (r *Reader) takeSeal(result *Result, seal *record.SignedSeal) {
+	result.Seal = seal
+	for _, gap := range seal.Gaps {
+		result.Gaps = append(result.Gaps, r.failed(key{seal.Referendum, gap.Office}, record.Filling{}))
+	}
+	result.noteWithdrawn(seal.WithdrawnAt)
+	for _, town := range seal.InterruptedTowns(r.m) {
+		result.InterruptedAt = append(result.InterruptedAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, seal.Referendum)})
+	}
+}
+
+// takeSealAbove gives an office that has failed or is silent what the nearest seal above it, which may be nil, says of it.
+func (r *Result) takeSealAbove(office int, above *record.SignedSeal) {
+	if above == nil {
+		return
+	}
+	r.noteWithdrawn(slices.DeleteFunc(slices.Clone(above.WithdrawnAt), func(town int) bool { return !r.m.Covers(office, town) }))
+	withdrawn, known := above.WithdrawnUnder(r.m, office)
+	if slot, found := above.Slot(office); found && r.Failure == nil && r.Office.Cause == NoReply && known && withdrawn == 0 {
+		r.inParent = &slot
+	}
 }
 
 // explain finds out why a result has no count.

@@ -2,6 +2,7 @@ package results
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +64,8 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 	}
 	var withdrawn []int
 	for _, town := range towns {
-		if own := r.withdrawals.found[key{here.referendum, town}]; heard[r.m.Offices[town].ID] || own != nil && (own.Withdrawn || own.PaperWithdrawn) {
+		if own := r.withdrawals.found[key{here.referendum, town}]; heard[r.m.Offices[town].ID] || own != nil && (own.Withdrawn || own.PaperWithdrawn) ||
+			slices.Contains(result.WithdrawnAt, r.m.Offices[town].ID) {
 			withdrawn = append(withdrawn, town)
 		}
 	}
@@ -72,6 +74,7 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 }
 
 func (r *Result) noteWithdrawn(towns []int) {
+	r.WithdrawnAt, r.withdrawnFor = nil, 0
 	for _, town := range towns {
 		r.WithdrawnAt, r.withdrawnFor = append(r.WithdrawnAt, r.m.Offices[town].ID), r.withdrawnFor+r.m.Electorate(town, r.referendum)
 	}
