@@ -53,6 +53,8 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 var changedSinceTheLastRelease = []string{
 	// A declaration's entry may end with one more byte. One without it is read as before.
 	"# rollup.openFilling",
+	// A certificate of version 3 is still read, and keeps its rules.
+	"CertificateVersion = 3\t# record",
 	// The versions themselves.
 	"Version = 6\t# federation", "LinkVersion = 3\t# transport",
 	// A pulse may end with faint signs. One without them keeps its bytes.
