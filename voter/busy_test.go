@@ -37,7 +37,7 @@ func TestABusyReplicaCostsNoPlaceAtAnother(t *testing.T) {
 
 func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 	s, now, link := startVisit(), time.Duration(0), voter.Link(0)
-	for round := range 12 {
+	for round := 0; now < timing.QuickRounds; round++ {
 		var wait time.Duration
 		for range 3 {
 			link++
@@ -45,6 +45,16 @@ func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 		}
 		if want := (timing.Office{}).Pause(now); wait < want*2/3 || wait > want {
 			t.Fatalf("after round %d it waits %v, want up to %v", round, wait, want)
+		}
+		now += wait
+		s.Timer(now)
+	}
+	// From then on each dial is followed by its share of a round's pause.
+	for dial := range 24 {
+		link++
+		wait := waitIn(s.Closed(now, link, voter.ErrNoReason))
+		if round := (timing.Office{}).Pause(now); dial > 1 && wait < round*2/3/2 || wait > round {
+			t.Fatalf("after single dial %d it waits %v", dial, wait)
 		}
 		now += wait
 		s.Timer(now)

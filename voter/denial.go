@@ -47,7 +47,7 @@ func (s *Session) conclude() {
 		replicas := replicasOf(s.config.Manifest, s.config.Office)
 		d.replicas, d.next = replicas, (slices.Index(replicas, d.replicas[s.denier])+1)%len(replicas)
 		s.askAgain(s.pause)
-		s.pause = min(s.pause+timing.RetryAfter, timing.MostPause)
+		s.pause = min(s.pause+timing.RetryAfter, timing.MostBackOff/2)
 	}
 }
 

@@ -30,9 +30,10 @@ type errand struct {
 	replicas int
 	calls    []*call
 	next     int // the replica to dial
-	left     int // dials of this round
+	left     int // dials of the first round
+	pace     pace
 
-	dialAt, pause time.Duration
+	dialAt        time.Duration
 	until, latest time.Duration // when the voter gives up, and how far the office can put that off
 }
 
@@ -48,6 +49,17 @@ type dating struct {
 }
 
 func (e *errand) isOver() bool { return e.lanes|e.undated == 0 }
+
+// progress counts all that the replicas have said, and each thing once for each replica.
+func (e *errand) progress() (count int) {
+	for _, replicas := range e.answers {
+		count += bits.OnesCount32(replicas)
+	}
+	for _, replicas := range e.datings {
+		count += bits.OnesCount32(replicas)
+	}
+	return count
+}
 
 // errandIsDue reports whether to begin one. That is once every ballot has its final answer, and at each
 // refusal of a voter who stays for a held ballot, since that wait can outlast the day for notices.
@@ -97,7 +109,8 @@ func (s *Session) beginErrand() {
 	}
 	e.replicas, e.answers, e.datings = len(office.Replicas), map[answer]uint32{}, map[dating]uint32{}
 	e.next, e.left = int(s.random()%uint64(e.replicas)), e.replicas
-	e.dialAt, e.pause, e.until = s.now, time.Second, s.now+timing.NoticePatience
+	e.pace = pace{office: timing.Office{Replicas: e.replicas}, since: s.now}
+	e.dialAt, e.until = s.now, s.now+timing.NoticePatience
 	e.latest = e.until + s.config.Manifest.Mixing.Overtime
 	s.noteNotice(e.lanes, NoticeUnconfirmed)
 }
@@ -168,27 +181,21 @@ func (s *Session) runErrand() time.Duration {
 	return at
 }
 
-// dialForErrand gives the next replica its turn. The one after it follows at its answer, or once that is overdue.
+// dialForErrand gives the next replica its turn. In the first round the one after it follows at its answer, or once that is overdue.
+// From then on the errand makes single dials, as a search for a door does.
 func (s *Session) dialForErrand() {
 	e, c := s.errand, &s.config
 	replica := e.next
-	e.next, e.left = (replica+1)%e.replicas, e.left-1
+	e.next, e.left = (replica+1)%e.replicas, max(e.left-1, 0)
 	if !slices.ContainsFunc(e.calls, func(other *call) bool { return other.replica == replica }) {
 		first := protocol.NoticeFrame(record.SignKeptOut(c.Manifest, c.Office, &c.Key, e.lanes))
 		link := s.out.dial(federation.ReplicaID{Office: c.Office, Replica: replica}, first)
-		e.calls = append(e.calls, &call{link: link, replica: replica, notice: e.lanes, deadline: s.now + timing.DialLimit + timing.NoticeWait})
-		e.dialAt = s.now + timing.DialWait
+		e.calls = append(e.calls, &call{link: link, replica: replica, notice: e.lanes, deadline: s.now + s.dialer.leastDial() - early})
 	}
-	if e.left == 0 {
-		s.pauseErrand()
+	e.pace.note(s.now)
+	if e.dialAt = s.now + timing.DialWait; e.left == 0 {
+		e.dialAt = max(e.pace.next(s.random()), s.now+timing.RetryAfter)
 	}
-}
-
-// pauseErrand ends a round. Those who were refused together return apart.
-func (s *Session) pauseErrand() {
-	e := s.errand
-	e.left, e.dialAt = e.replicas, s.now+e.pause-time.Duration(s.random()%uint64(e.pause/4))
-	e.pause = min(2*e.pause, timing.NoticePause)
 }
 
 // errandCall returns the errand's call on a link, or nil.
@@ -203,7 +210,7 @@ func (s *Session) endErrandCall(c *call) {
 	e := s.errand
 	s.out.close(c.link)
 	e.calls = slices.DeleteFunc(e.calls, func(other *call) bool { return other == c })
-	if e.left < e.replicas { // or else the voter pauses between two rounds
+	if e.left > 0 {
 		e.dialAt = s.now
 	}
 }
@@ -214,8 +221,12 @@ func (s *Session) takeOnErrand(c *call, frame []byte) {
 	kind, body := protocol.Split(frame)
 	noted, signer, err := protocol.CheckNoted(s.config.Manifest.InForce(), s.config.Office, body, s.config.Memo)
 	if kind == protocol.KindNoted && err == nil && noted.Credential == s.config.Key.Public() && len(noted.Closes) == len(s.config.office().Referenda) {
+		e := s.errand
+		before := e.progress()
 		s.takeNoted(&noted, signer, c.notice)
-		s.dateAttempts(&noted, signer)
+		if s.dateAttempts(&noted, signer); e.progress() > before && e.lanes&noted.Closing == 0 {
+			e.dialAt = s.now // the office answers, so the rest of a majority is asked at once
+		}
 	}
 }
 
@@ -258,7 +269,8 @@ func (s *Session) takeNoted(noted *protocol.Noted, signer int, asked federation.
 	}
 	if e.lanes&noted.Closing != 0 { // an office that is still serving its line is asked seldom
 		e.until = min(s.now+timing.NoticePatience, e.latest)
-		s.pauseErrand()
+		pause := max(e.pace.office.Pause(s.now-e.pace.since), timing.RetryAfter)
+		e.left, e.dialAt = 0, s.now+shorten(pause, s.random())
 	}
 }
 

@@ -98,7 +98,7 @@ func (s *Session) followEnquiry() {
 		s.joinOnOpenLine()
 	case !s.place.sheet.At.IsZero():
 		d.steer(&s.place.sheet)
-	case c.droppedAgo > 0 && d.hasSlack(s.now):
+	case c.droppedAgo > 0 && s.now < d.slackEnds:
 		d.resume(s.now, c.droppedAgo, s.firstFrame)
 	case c.lost != nil && d.office.Large && d.replicas[d.next] == c.lost.to:
 		d.next = d.after(d.next) // that door is dead or full

@@ -16,7 +16,7 @@ func TestEveryDialHasTimeForASlowLine(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, office := range []timing.Office{{Replicas: 3}, {Replicas: 5}, {Replicas: 3, Large: true}, {Replicas: 5, Doors: 2, Large: true}} {
 		for silent := range office.MayBeDead() + 1 {
-			d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, office.Replicas+office.Doors)}
+			d := dialer{pace: pace{office: office}, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, office.Replicas+office.Doors)}
 			now := time.Duration(0)
 			answered := func(c *call) bool { return c.replica >= silent && now-c.dialled >= 3*roundTrip }
 			for ; now < time.Minute && !slices.ContainsFunc(d.calls, answered); now += step {
@@ -37,7 +37,7 @@ func TestALongSearchGivesEveryDoorTimeForAVerySlowLine(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, office := range []timing.Office{{Replicas: 3}, {Replicas: 5}, {Replicas: 3, Large: true}, {Replicas: 5, Doors: 2, Large: true}} {
 		for range 30 {
-			d := dialer{office: office, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, office.Replicas+office.Doors)}
+			d := dialer{pace: pace{office: office}, out: new(outbox), random: rng.Uint64, replicas: make([]federation.ReplicaID, office.Replicas+office.Doors)}
 			ends, dead := time.Duration(rng.Int64N(int64(5*time.Minute))), rng.Perm(len(d.replicas))[:rng.IntN(office.MayBeDead()+1)]
 			limit := ends + time.Duration((len(dead)+1)*(pausesPerLongDial+2))*office.Pause(time.Hour) + dial
 			now := time.Duration(0)
@@ -57,7 +57,7 @@ func TestALongSearchGivesEveryDoorTimeForAVerySlowLine(t *testing.T) {
 
 func TestEveryDialHasTimeForALineThatHasConnectedBefore(t *testing.T) {
 	const took = 3 * 2500 * time.Millisecond
-	d := dialer{office: timing.Office{Replicas: 3}, out: new(outbox), random: func() uint64 { return 1 }, replicas: make([]federation.ReplicaID, 3)}
+	d := dialer{pace: pace{office: timing.Office{Replicas: 3}}, out: new(outbox), random: func() uint64 { return 1 }, replicas: make([]federation.ReplicaID, 3)}
 	d.dial(0, func() []byte { return nil })
 	d.connected(d.calls[0], took)
 	for now := took; now < 5*time.Minute; now += 50 * time.Millisecond {

@@ -8,6 +8,4 @@ const (
 	NoticeWait = 5 * time.Second
 	// NoticePatience is how long a visit goes on for the sake of a notice, unless the office says that it is still closing.
 	NoticePatience = time.Minute
-	// NoticePause is the longest pause between two rounds of the replicas. It doubles up to that from a second.
-	NoticePause = 16 * time.Second
 )

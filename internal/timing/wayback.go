@@ -2,9 +2,9 @@ package timing
 
 import "time"
 
-// A voter who has lost its office looks for it in rounds. A round dials the replicas in turn,
-// and the next dial follows as soon as one fails, or after a [Gap]. Both that and the time
-// between rounds grow with the length of the search, so that a crowd which cannot get in
+// A voter who has lost its office looks for it in rounds at first. A round dials the replicas in turn,
+// and the next dial follows as soon as one fails, or after a [Gap]. A search that lasts longer goes on
+// with single dials, which are spread over the [WayBack], so that a crowd which cannot get in
 // does not keep its office down.
 const (
 	// Stagger is the least Gap. A browser's first answer takes three round trips.
@@ -15,12 +15,12 @@ const (
 	// line. One dial of a round may have longer, up to DialLimit.
 	LeastDial = 5 * time.Second
 	DialLimit = 15 * time.Second
-	// LeastPause and MostBackOff are the bounds of [Office.Pause]. MostPause is the bound where the
-	// failures show that the office is down, and not overloaded. NearPause is that of a voter
-	// who has joined before: those are few beside the crowd outside, and have waited longest.
+	// QuickRounds is for how long a search begins new rounds. It outlasts a change of leader.
+	QuickRounds = LeastDial
+	// LeastPause and MostBackOff are the bounds of [Office.Pause]. MostPause is the bound between
+	// two rounds whose failures show that the office is down, and not overloaded.
 	LeastPause  = 100 * time.Millisecond
 	MostPause   = 2 * time.Second
-	NearPause   = 6 * time.Second
 	MostBackOff = 30 * time.Second
 	// SlowLine is the longest round trip on which a voter is promised service.
 	SlowLine = 1500 * time.Millisecond

@@ -135,12 +135,16 @@ func TestSlowVotersAreServedThoughTheRelaysStayAwayUntilTheHardStop(t *testing.T
 }
 
 // The office is back so late that they would finish only after it, and the others are one short of the floor.
-// With about half of all seeds a slow voter happens to dial at the right moment, and makes up the floor in time.
+// Voters dial often just before the hard stop, so slow ones make up the floor in time if the office is back 4 s before it.
 func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	t.Parallel()
 	noneSaved := 0
-	for seed := range uint64(12) {
-		if saved := comeBackJustBeforeTheHardStop(t, seed); saved == 0 {
+	for seed := range uint64(16) {
+		ahead := 4 * time.Second
+		if seed >= 12 {
+			ahead = 2 * time.Second
+		}
+		if saved := comeBackJustBeforeTheHardStop(t, seed, ahead); saved == 0 {
 			noneSaved++
 		} else if saved < townMixing.Floor {
 			t.Errorf("seed %d: %d voters are saved, which is below the floor", seed, saved)
@@ -151,7 +155,7 @@ func TestSlowVotersCannotPutOffTheHardStop(t *testing.T) {
 	}
 }
 
-func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64) (saved int) {
+func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64, ahead time.Duration) (saved int) {
 	s := newTown(t, seed, 200, townCloses)
 	voters, hardStop := addLastCrowd(s), townCloses+townMixing.Overtime
 	for _, v := range voters[:11] {
@@ -165,7 +169,7 @@ func comeBackJustBeforeTheHardStop(t *testing.T, seed uint64) (saved int) {
 	})
 	s.Pass(townLastCall - 4*time.Second)
 	for _, m := range s.Offices[leaf] {
-		s.After(hardStop-4*time.Second-s.Now(), m.Pause())
+		s.After(hardStop-ahead-s.Now(), m.Pause())
 	}
 	if s.Pass(hardStop + 500*time.Millisecond - s.Now()); s.Seal(leaf, 0) == nil {
 		t.Fatal("there is no seal")

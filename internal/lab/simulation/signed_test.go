@@ -61,11 +61,23 @@ func TestAReplicaWithoutTheCloseShowsItsRunsSorted(t *testing.T) {
 
 func TestAFollowerSyncsAReceiptBeforeItCompletesIt(t *testing.T) {
 	t.Parallel()
-	s := newBusyTown(t, 1, 400, townCloses)
+	t.Run("of a lodgement", func(t *testing.T) {
+		s := newTown(t, 1, 400+townMixing.Floor, townCloses)
+		s.FillPool(leaf, 0, time.Second)
+		loseReceiptsBeforeTheirSync(t, s, func() bool { return true })
+	})
+	t.Run("of a run", func(t *testing.T) {
+		s := newBusyTown(t, 1, 400, townCloses)
+		loseReceiptsBeforeTheirSync(t, s, s.HadRun)
+	})
+}
+
+// loseReceiptsBeforeTheirSync cuts each follower's power when it first syncs a receipt while the fault is on.
+func loseReceiptsBeforeTheirSync(t *testing.T, s *simulation.Simulation, isOn func() bool) {
 	voters := addHonest(s, 100, time.Second, 2*time.Second)
 	for _, m := range s.Offices[leaf][1:] {
 		m.Disk.Mishap = func(file string, op world.Op) world.Mishap {
-			if file == disklog.ProofFile && op == world.Sync {
+			if file == disklog.ProofFile && op == world.Sync && isOn() {
 				return world.PowerCutBefore
 			}
 			return world.None
