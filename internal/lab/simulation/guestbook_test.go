@@ -18,6 +18,7 @@ import (
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
+	"referendum/wire"
 )
 
 // countTickets counts the tickets that doors send from now on.
@@ -29,6 +30,33 @@ func countTickets(s *simulation.Simulation) *int {
 		}
 	})
 	return tickets
+}
+
+// A door is cut from all other servers until the total is out, and its voters give up as soon as they have a ticket, or after a while.
+func TestATicketOutlastsWhateverBefallsItsDoor(t *testing.T) {
+	t.Parallel()
+	for at := range 3 {
+		s := newTown(t, 1, 200, laterClose)
+		useDoor(s, at)
+		voters := addHonest(s, 20, 5*sec, 7*sec)
+		s.After(6*sec, func() { s.Drop = peerMessagesOf(at) })
+		ticketed := map[int]bool{}
+		s.Tap(func(e world.Event) {
+			if framed(world.FrameOut, protocol.KindTicket)(e) && protocol.ReadTicket(wire.NewReader(e.Body[1:])).Lanes != 0 && !ticketed[e.Address] {
+				ticketed[e.Address] = true
+				s.After(0, voters[e.Address].Quit)
+			}
+		})
+		for _, v := range voters {
+			s.After(v.Arrives+sec/2, v.Quit)
+		}
+		s.Pass(laterClose + time.Minute)
+		s.Drop = nil
+		finishVote(t, s)
+		if listed := int(s.Seal(leaf, 0).NotServed); len(ticketed) == 0 || listed < len(ticketed) {
+			t.Errorf("door %d gave %d tickets, and the seal lists %d voters", at, len(ticketed), listed)
+		}
+	}
 }
 
 // No message between the replicas arrives from just before her join, so only her own door knows of her when the power goes.
@@ -210,7 +238,9 @@ func expectListedDespiteALiar(t *testing.T, s *simulation.Simulation) {
 		if kind != host.KindDoor || err != nil {
 			return body
 		}
-		return door.EncodeNotes(term, slices.DeleteFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined || n.Kind == door.Unlogged }))
+		return door.EncodeNotes(term, slices.DeleteFunc(notes, func(n door.Note) bool {
+			return n.Kind == door.Joined || n.Kind == door.Entered || n.Kind == door.Unlogged
+		}))
 	})
 	finishVote(t, s)
 	if listed := s.Seal(leaf, 0).NotServed; listed != uint64(len(s.Voters)) {
@@ -328,7 +358,7 @@ func TestAJoinThatIsHandedInAfterTheDoorsHaveShutIsListed(t *testing.T) {
 	s.After(2*sec+sec/2, arriving(s, 2*sec, 20*time.Millisecond).Quit)
 	arriving(s, townLastCall-sec, 20*time.Millisecond)
 	s.FillPool(leaf, 6*sec, 7*sec)
-	lostUntil := map[door.Kind]time.Duration{door.Joined: 3 * sec, door.Unlogged: townCloses + sec, door.Answered: townCloses + 5*sec}
+	lostUntil := map[door.Kind]time.Duration{door.Joined: 3 * sec, door.Entered: townCloses + sec, door.Unlogged: townCloses + sec, door.Answered: townCloses + 5*sec}
 	s.Drop = func(e world.Event) bool {
 		_, notes, _ := door.ParseNotes(e.Body)
 		isLost := func(n door.Note) bool {
@@ -397,7 +427,9 @@ func TestACloseCountsOnlyWithTheSecondsOfAMajority(t *testing.T) {
 			s.Drop = func(e world.Event) bool { // so the leader logs none of them
 				_, notes, _ := door.ParseNotes(e.Body)
 				return e.Message == host.KindDoor && e.Machine.Replica*e.Peer.Replica == 0 &&
-					slices.ContainsFunc(notes, func(n door.Note) bool { return n.Kind == door.Joined || n.Kind == door.Unlogged })
+					slices.ContainsFunc(notes, func(n door.Note) bool {
+						return n.Kind == door.Joined || n.Kind == door.Entered || n.Kind == door.Unlogged
+					})
 			}
 			lies := alterCloses(s, entryOf)
 			if !s.RunUntil(townCloses+time.Minute, func() bool { return *lies > 0 }) {

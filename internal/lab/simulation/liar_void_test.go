@@ -47,11 +47,13 @@ func (l *liar) swapReceipts(lodged bool, swap func(sig.PublicKey, protocol.Void)
 		term, notes, _ := door.ParseNotes(body)
 		var passed []door.Note
 		for _, note := range notes {
-			void, swapped := voidOf(note.Body)
-			if note.Kind == door.Joined {
+			void, swapped := protocol.Void{}, false
+			if note.Kind.ForDoor() {
+				void, swapped = voidOf(note.Body)
+			} else if note.Kind == door.Joined {
 				atOthers[note.Stays[0]] = must.Get(door.ParseArrival(note.Body)).Credential
 			}
-			if !note.Kind.ForDoor() || !swapped {
+			if !swapped {
 				passed = append(passed, note)
 				continue
 			}

@@ -59,7 +59,7 @@ func Open(h host.Host, signer *federation.Signer, roll *federation.Roll) *Annex 
 	office := &signer.Manifest().Offices[signer.ID().Office]
 	a := &Annex{host: h, signer: signer, office: office, words: make([]word, len(office.Replicas)), leader: replica.NoLeader}
 	a.rank = uint64(h.Wall().UnixMilli())<<16 | uint64(binary.BigEndian.Uint16(new(sig.Random(h.Rand()))[:]))
-	a.joins = &guestbook.Courier{Host: h, Outbox: &a.outbox, Replicas: len(office.Replicas), Clock: a.Time, Closes: a.closes}
+	a.joins = &guestbook.Courier{Host: h, Outbox: &a.outbox, Replicas: len(office.Replicas), Clock: a.Time}
 	a.door = door.New(door.Config{Host: h, Signer: signer, Roll: roll, Outbox: &a.outbox, Clock: a.Time, Closes: a.closes, Book: a.joins})
 	a.call()
 	return a
@@ -110,8 +110,8 @@ func (a *Annex) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 		return
 	}
 	if kind == host.KindDoor {
-		if term, notes, err := door.ParseNotes(body); err == nil && from.Replica == a.leader && term == a.term {
-			a.take(notes)
+		if term, notes, err := door.ParseNotes(body); err == nil {
+			a.take(term, from.Replica, notes)
 		}
 		return
 	}
@@ -128,9 +128,11 @@ func (a *Annex) Peer(from federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
-func (a *Annex) take(notes []door.Note) {
+func (a *Annex) take(term uint64, from int, notes []door.Note) {
 	for _, note := range notes {
-		if note.Kind.ForDoor() {
+		if note.Kind == door.Kept {
+			a.joins.Note(from, note.Body)
+		} else if note.Kind.ForDoor() && from == a.leader && term == a.term {
 			a.door.Note(note)
 		}
 	}
@@ -174,7 +176,7 @@ func (a *Annex) follow() {
 	if leader != a.leader || term != a.term {
 		a.leader, a.term, a.outbox = leader, term, door.Outbox{}
 		a.door.Follow(leader, term)
-		a.joins.Follow(leader)
+		a.joins.Repeat() // the old outbox may have held some
 	}
 }
 

@@ -31,7 +31,7 @@ func (d *Door) date(g *guest, a *Arrival) bool {
 	}
 	a.Waited += way
 
-	shown := a.Ticket
+	shown := a.shown
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
 	if a.Lanes&^shown.Lanes == 0 {
 		// It keeps all its lanes, since the voter may ask for them again. A long way counts

@@ -1,26 +1,48 @@
 package door
 
 import (
+	"bytes"
+
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
+	"referendum/internal/timing"
 )
 
 // A Book keeps joins until the log has them. Package guestbook has the real ones.
 type Book interface {
-	// Enter calls kept when the join is as safe as the book can make it. That takes no longer than timing.Slack.
+	// Enter calls kept once a majority of the office's replicas has the join on its disks, which may be never.
 	Enter(w ballotbox.Waiter, kept func())
 }
 
-// giveTicket answers a genuine join once the book has kept it, so that a voter who has
-// a ticket is not forgotten. The leader gets the join meanwhile, and its answers wait behind the ticket.
+// giveTicket answers a genuine join. A punctual voter gets her ticket only once the book has kept her join, so that no
+// close can forget her, whatever becomes of this door. Until then the door only repeats the ticket that she has brought, or an empty one.
+//
+// The leader gets the join meanwhile, and its answers wait behind the ticket. They wait no longer
+// than timing.Slack, since a slow disk or link must not have her taken for a slow voter.
 func (d *Door) giveTicket(g *guest, a *Arrival) {
-	g.ticket, g.spoke = a.Ticket.Frame(), d.Host.Now()
-	g.withheld = append(g.withheld, g.ticket)
-	if lanes := d.punctual(a); lanes != 0 && d.Book != nil {
-		d.Book.Enter(ballotbox.Waiter{Lanes: lanes, Request: a.Request(d.Signer.Manifest())}, func() { d.sendWithheld(g) })
-	} else {
-		d.sendWithheld(g)
+	lanes, ticket, joins := d.punctual(a), a.Ticket.Frame(), g.joins
+	d.sendWithheld(g)
+	if lanes == 0 || d.Book == nil {
+		g.ticket = ticket
+		d.reply(g, ticket)
+		return
 	}
+	g.ticket, g.spoke = a.shown.Frame(), d.Host.Now()
+	g.withheld = [][]byte{g.ticket}
+	stop := d.Host.After(timing.Slack, func() { d.sendWithheld(g) })
+	d.Book.Enter(ballotbox.Waiter{Lanes: lanes, Request: a.Request(d.Signer.Manifest())}, func() {
+		if g.gone || g.joins != joins {
+			return
+		}
+		stop()
+		if g.withheld != nil {
+			g.withheld[0] = ticket
+		} else if !bytes.Equal(ticket, g.ticket) {
+			g.withheld = [][]byte{ticket}
+		}
+		g.ticket = ticket
+		d.sendWithheld(g)
+	})
 }
 
 func (d *Door) sendWithheld(g *guest) {

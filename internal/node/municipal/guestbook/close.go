@@ -2,9 +2,7 @@ package guestbook
 
 import (
 	"slices"
-	"time"
 
-	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
@@ -15,35 +13,6 @@ import (
 // This file has a close take in the books. The leader asks the followers for their seconds, each of which
 // is the signed list of one book. The close carries those of a majority, and every replica adds them to its list.
 // So the leader can leave out neither a join that it has never seen, nor one that it would rather hide.
-
-// closeAhead is how long before a closing time all followers get each join. It outlasts the
-// time between two rounds of a [Book] or a [Courier], and the time by which a second may be early.
-const closeAhead = max(lookEvery, timing.Unheard) + api.MaxSkew + timing.Tick
-
-func nearsClose(lanes federation.Lanes, closes func(lane int) time.Time, now time.Time) bool {
-	for lane := range lanes.All() {
-		if closes(lane).Sub(now) <= closeAhead {
-			return true
-		}
-	}
-	return false
-}
-
-// share sends the other followers those of some joins whose close is near. A lying leader
-// has no book that counts, and picks the followers whose seconds it takes.
-func (b *Book) share(joins []*join) {
-	if b.leads() {
-		return
-	}
-	now := b.Clock()
-	if wall := b.Host.Wall(); wall.After(now) {
-		now = wall // a follower has the office's time from its leader
-	}
-	joins = slices.DeleteFunc(slices.Clone(joins), func(j *join) bool { return j.isShared || !nearsClose(j.Lanes, b.Box.Closes, now) })
-	if len(joins) > 0 {
-		b.handIn(joins, b.othersThan(b.leader))
-	}
-}
 
 // Requests returns the genuine ones that the book has for a lane and the log lacks, of voters who have no ballot in it.
 func (b *Book) Requests(lane int) (requests []federation.Request) {

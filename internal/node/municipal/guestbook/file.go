@@ -12,7 +12,6 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
-	"referendum/internal/timing"
 	"referendum/wire"
 )
 
@@ -31,16 +30,15 @@ type file struct {
 	slots int
 	free  []int
 
-	writing, next *batch // each is nil if there is none
-	failing       bool
-	failed        func() // is called after each write that has
+	writing, next *batch         // each is nil if there is none
+	unsaved       map[int][]byte // the records of the last write, if that has failed. The next takes them along
+	failed        func()         // is called after each write that has failed
 }
 
 // A batch is the records that share a sync.
 type batch struct {
 	records map[int][]byte // by slot
 	waiting []func()
-	stop    func() // the timer that ends their wait
 }
 
 func (f *file) encode(w record) []byte {
@@ -90,26 +88,17 @@ func (f *file) add(w record) (slot int) {
 // release gives a slot up. Its record may stay, since a join that the log has is ignored when it is read.
 func (f *file) release(slot int) { f.free = append(f.free, slot) }
 
-// afterSync calls fn once all records that have been added are on the disk. It waits no longer than timing.Slack,
-// since a voter's answer in a run may be waiting too, and a slow disk must not have her taken for a slow voter.
+// afterSync calls fn once all records that have been added are on the disk, and never if their write fails.
 func (f *file) afterSync(fn func()) {
-	b := f.next
-	if b == nil {
-		b = f.writing
-	}
-	if b == nil {
-		fn()
-		return
-	}
-	if b.waiting = append(b.waiting, fn); len(b.waiting) == 1 {
-		b.stop = f.host.After(timing.Slack, b.endWait)
-	}
-}
-
-func (b *batch) endWait() {
-	waiting := b.waiting
-	b.waiting = nil
-	for _, fn := range waiting {
+	switch {
+	case f.next != nil:
+		f.next.waiting = append(f.next.waiting, fn)
+	case f.writing != nil:
+		f.writing.waiting = append(f.writing.waiting, fn)
+	case f.unsaved != nil:
+		f.next = &batch{records: map[int][]byte{}, waiting: []func(){fn}}
+		f.write()
+	default:
 		fn()
 	}
 }
@@ -120,18 +109,22 @@ func (f *file) write() {
 	}
 	b := f.next
 	f.writing, f.next = b, nil
+	if f.unsaved != nil {
+		maps.Copy(f.unsaved, b.records)
+		b.records = f.unsaved
+	}
 	var err error
 	f.host.Work(func() { err = f.put(b.records) }, func() {
-		if err != nil && !f.failing && !errors.Is(err, os.ErrClosed) {
+		if err != nil && f.unsaved == nil && !errors.Is(err, os.ErrClosed) {
 			f.host.Log().Warn("cannot write joins to the guestbook", "error", err)
 		}
-		if f.writing, f.failing = nil, err != nil; f.failing {
+		if f.writing, f.unsaved = nil, nil; err != nil {
+			f.unsaved, b.waiting = b.records, nil
 			f.failed()
 		}
 		f.write()
-		if len(b.waiting) > 0 {
-			b.stop()
-			b.endWait()
+		for _, fn := range b.waiting {
+			fn()
 		}
 	})
 }

@@ -84,6 +84,10 @@ func (d *desk) handIn(from int, w ballotbox.Waiter) {
 	d.book.Note(1, from, door.Note{Kind: door.Unlogged, Body: wire.AppendList(nil, []record{{w, d.clock.Wall()}}, appendRecord)})
 }
 
+func (d *desk) acknowledge(from int, w ballotbox.Waiter) {
+	d.book.Note(1, from, door.Note{Kind: door.Kept, Body: w.Request.Signature[:len(tag{})]})
+}
+
 // expectProposed lets a minute pass, by the end of which the book must have proposed so many entries in all.
 func (d *desk) expectProposed(want int, when string) {
 	d.Helper()
@@ -121,14 +125,14 @@ func TestNoServerCanHaveAForgedJoinLoggedOrAnyAfterTheDoorsHaveShut(t *testing.T
 
 func TestTheLeaderLogsWhomItsLineHasMetAfterTheDoorsHaveShutToo(t *testing.T) {
 	d := newDesk(t, 0)
-	d.book.Keep([]ballotbox.Waiter{d.join(0)}, 1)
+	d.book.Keep([]ballotbox.Waiter{d.join(0)})
 	d.shut = 1
 	d.expectProposed(1, "while the doors are shut")
 }
 
 func TestTheLeaderLogsAllJoinsAtOnceWhenALinkBreaks(t *testing.T) {
 	d := newDesk(t, 0)
-	d.book.Keep([]ballotbox.Waiter{d.join(0)}, 1)
+	d.book.Keep([]ballotbox.Waiter{d.join(0)})
 	d.book.LinkDown()
 	if d.clock.Run(time.Millisecond); len(d.proposed) != 1 {
 		t.Errorf("there are %d entries", len(d.proposed))
@@ -140,6 +144,8 @@ func TestASlowLogCausesNoMessages(t *testing.T) {
 	d.last++
 	d.book.Enter(d.join(0), func() {})
 	d.handIn(3, d.join(1))
+	d.book.Outbox.Take(1) // her door sends each join once, whatever the log does
+	d.acknowledge(1, d.join(0))
 	if d.clock.Run(time.Minute); len(d.book.Outbox.Take(1)) > 0 {
 		t.Errorf("while an entry waits, the book sends notes")
 	}
@@ -163,20 +169,37 @@ func TestAForgedJoinDoesNotStandForAGenuineOne(t *testing.T) {
 	}
 }
 
-// A replica that has just started, or is cut off, may lack the order that has given a voter her vote.
-func TestABookWithoutALeaderKeepsTheJoinOfAVoterWhomItsLogDoesNotEntitle(t *testing.T) {
-	for _, isReinstated := range []bool{true, false} {
-		d := newDesk(t, replica.NoLeader)
-		officials := recordtest.NewDesk(d.town, 0, 0)
-		d.apply(ballotbox.OrderEntry(officials.Cancellation(0, public.Cancellation{Cause: public.Died})))
-		d.book.Enter(d.join(0), func() {})
-		if d.clock.Run(time.Minute); isReinstated {
-			d.apply(ballotbox.OrderEntry(officials.Listing(0, 0)))
+// A replica that has just started, is cut off or lags may lack the order that has given a voter her vote.
+func TestABookKeepsTheJoinOfAVoterWhomItsLogHasYetToEntitle(t *testing.T) {
+	for leader, lag := range map[int]time.Duration{replica.NoLeader: time.Minute, 1: overdue - time.Second} {
+		for _, isReinstated := range []bool{true, false} {
+			d := newDesk(t, leader)
+			officials := recordtest.NewDesk(d.town, 0, 0)
+			d.apply(ballotbox.OrderEntry(officials.Cancellation(0, public.Cancellation{Cause: public.Died})))
+			d.book.Enter(d.join(0), func() {})
+			if d.clock.Run(lag); isReinstated {
+				d.apply(ballotbox.OrderEntry(officials.Listing(0, 0)))
+			}
+			d.book.Follow(1, 2)
+			d.clock.Run(overdue)
+			if isKept := len(d.book.Requests(0)) == 1; isKept != isReinstated {
+				t.Errorf("with the leader %d she is reinstated: %v, and the book has her join: %v", leader, isReinstated, isKept)
+			}
 		}
-		d.book.Follow(1, 2)
-		if isKept := len(d.book.Requests(0)) == 1; isKept != isReinstated {
-			t.Errorf("she is reinstated: %v, and the book has her join: %v", isReinstated, isKept)
-		}
+	}
+}
+
+func TestAJoinIsKeptOnceAMajorityOfTheBooksHasIt(t *testing.T) {
+	d, kept := newDesk(t, 1), 0
+	d.book.Enter(d.join(0), func() { kept++ })
+	d.acknowledge(3, d.join(0))
+	d.acknowledge(1, d.join(1))
+	if d.clock.Run(time.Second); kept != 0 {
+		t.Error("its own book is enough, or the word of an added door, or a word about another join")
+	}
+	d.acknowledge(1, d.join(0))
+	if d.acknowledge(2, d.join(0)); kept != 1 {
+		t.Errorf("it has been reported %d times", kept)
 	}
 }
 
@@ -268,6 +291,8 @@ func TestACloseListsTheJoinsThatASecondHasNoRoomFor(t *testing.T) {
 
 func FuzzNotes(f *testing.F) {
 	f.Add(byte(door.Unlogged), true, wire.AppendList(nil, []record{{}}, appendRecord))
+	f.Add(byte(door.Entered), true, appendRecord(nil, record{}))
+	f.Add(byte(door.Kept), false, make([]byte, len(tag{})))
 	f.Add(byte(door.Closing), false, ballotbox.Motion{Term: 1}.Append(nil))
 	f.Add(byte(door.Seconded), true, ballotbox.AppendSecond([]byte{0}, ballotbox.Second{ReplicaSignature: federation.ReplicaSignature{Replica: 1}}))
 	f.Fuzz(func(t *testing.T, kind byte, leads bool, body []byte) {

@@ -28,9 +28,6 @@ func readRecord(r *wire.Reader) record {
 
 // send queues some joins for the books of some replicas.
 func send(outbox *door.Outbox, records []record, to ...int) {
-	if len(to) == 0 {
-		return
-	}
 	for some := range slices.Chunk(records, mostAtOnce) {
 		note := door.Note{Kind: door.Unlogged, Body: wire.AppendList(nil, some, appendRecord)}
 		for _, replica := range to {
@@ -46,4 +43,16 @@ func parseRecords(body []byte) []record {
 		return some
 	}
 	return nil
+}
+
+// parseEntered decodes the body of a note of the kind [door.Entered], which is records with nothing between them. It returns nil for anything else.
+func parseEntered(body []byte) (some []record) {
+	r := wire.NewReader(body)
+	for r.Len() > 0 && r.Err() == nil && len(some) < mostAtOnce {
+		some = append(some, readRecord(r))
+	}
+	if r.Done() != nil {
+		return nil
+	}
+	return some
 }
