@@ -23,6 +23,10 @@ type Join struct {
 	Work   time.Duration // what the device needs to compute its answer
 	Waited time.Duration // since the voter first tried to reach the office
 
+	// Earlier is empty, or says for each of the lanes in turn how much longer than Waited the voter has been asking for it.
+	// She has then added a question since. Only an office whose manifest has [federation.SteadyVersion] can read it.
+	Earlier []time.Duration
+
 	Ticket Ticket // zero, unless a door has given one
 	// Unsure is set if the voter may have answered a run or lodged. The office first
 	// sends the receipts of whatever counted, and then queues the voter for what it has left.
@@ -72,7 +76,19 @@ func (j *Join) Append(b []byte) []byte {
 	if j.Lodges {
 		flags |= flagLodges
 	}
-	return wire.AppendU64(wire.AppendU8(b, flags), j.Term)
+	b = wire.AppendU64(wire.AppendU8(b, flags), j.Term)
+	for _, longer := range j.Earlier {
+		b = wire.AppendDuration(b, longer)
+	}
+	return b
+}
+
+// EarlierIn returns what [Join.Earlier] says of one of the join's lanes.
+func (j *Join) EarlierIn(lane int) time.Duration {
+	if at := (j.Lanes & (federation.Lane(lane) - 1)).Len(); at < len(j.Earlier) {
+		return j.Earlier[at]
+	}
+	return 0
 }
 
 const flagUnsure, flagWary, flagPage, flagShared, flagLodges = 1, 2, 4, 8, 16
@@ -94,6 +110,11 @@ func ParseJoin(body []byte) (j Join, err error) {
 	}
 	j.Page, j.Shared, j.Lodges = flags&flagPage != 0, flags&flagShared != 0, flags&flagLodges != 0
 	j.Unsure, j.Wary, j.Term = flags&flagUnsure != 0, flags&flagWary != 0, r.U64()
+	if r.Len() > 0 {
+		for range j.Lanes.Len() {
+			j.Earlier = append(j.Earlier, r.Duration())
+		}
+	}
 	return j, r.Done()
 }
 

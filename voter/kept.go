@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/base/plainjson"
 )
 
@@ -18,18 +19,19 @@ const (
 // kept is what a device remembers of a vote that waits for its batch. The wallet
 // knows a choice only from the shuffle on.
 type kept struct {
-	Version int       `json:"version"`
-	Owner   string    `json:"owner"`
-	Choices Choices   `json:"choices"`
-	Cast    time.Time `json:"cast,omitzero"`
-	Tried   time.Time `json:"tried,omitzero"`
+	Version int         `json:"version"`
+	Owner   string      `json:"owner"`
+	Choices Choices     `json:"choices"`
+	Cast    time.Time   `json:"cast,omitzero"`
+	Tried   time.Time   `json:"tried,omitzero"`
+	Earlier map[int]int `json:"earlier,omitzero"`
 }
 
 func (c *Config) owner() string { return fmt.Sprintf("%x", c.WalletID()) }
 
 // EncodeChoices returns the choices in a form that a later visit can recall.
 func (c *Config) EncodeChoices() []byte {
-	return plainjson.Marshal(kept{keptVersion, c.owner(), c.Choices, c.Cast.UTC(), c.Tried.UTC()})
+	return plainjson.Marshal(kept{keptVersion, c.owner(), c.Choices, c.Cast.UTC(), c.Tried.UTC(), c.Earlier})
 }
 
 // RecallChoices takes the choices that EncodeChoices gave, in place of the
@@ -45,35 +47,67 @@ func (c *Config) RecallChoices(saved []byte) error {
 	if k.Version != keptVersion || k.Owner != c.owner() {
 		return fmt.Errorf("%w: the kept choices are those of another credential, vote or release", ErrWallet)
 	}
-	c.Choices, c.Cast, c.Tried = k.Choices, k.Cast, k.Tried
+	c.Choices, c.Cast, c.Tried, c.Earlier = k.Choices, k.Cast, k.Tried, k.Earlier
 	return c.check()
 }
 
 // CastOver dates the choices, which the voter casts now in place of those that were recalled into
-// earlier. A voter who adds no question has been asking since the earlier ones.
+// earlier. She has been asking for each question since she first cast a choice in it, whatever she has added since.
 func (c *Config) CastOver(earlier *Config, now time.Time) {
-	c.Cast, c.Tried = now, now
-	for referendum := range c.Choices {
-		if _, asked := earlier.Choices[referendum]; !asked {
-			return
-		}
-	}
-	c.Cast = earlier.askingSince(now)
+	c.dateBy(earlier, now)
+	c.Tried = now
 }
 
-// askingSince returns the date of a visit that begins now. It is that of Cast if the device has only
-// just been trying, or still was at a last call whose overtime is not over.
-func (c *Config) askingSince(now time.Time) time.Time {
-	givenUp := c.Tried.Add(longestBreak)
-	asking := now.Before(givenUp)
+// dateBy sets Cast and Earlier for a visit that begins now, and carries on the one of another configuration or of c itself.
+func (c *Config) dateBy(last *Config, now time.Time) {
+	since, cast := map[int]time.Time{}, time.Time{}
 	for referendum := range c.Choices {
-		closes, mixing := c.Manifest.Referenda[referendum].Closes, c.Manifest.Mixing
+		if since[referendum] = last.askingSince(referendum, now); since[referendum].After(cast) {
+			cast = since[referendum]
+		}
+	}
+	if len(since) == 0 { // she only asks how her ballots have fared
+		cast = now
+	}
+	c.Cast, c.Earlier = cast, map[int]int{}
+	for referendum, at := range since {
+		if at.Before(cast) {
+			c.Earlier[referendum] = int(cast.Sub(at).Milliseconds())
+		}
+	}
+	if len(c.Earlier) == 0 {
+		c.Earlier = nil
+	}
+}
+
+// askingSince returns a question's date for a visit that begins now. It keeps its date if the device has only just been
+// trying, or still was at a last call whose overtime is not over. A try that ended before the opening makes no latecomer punctual.
+func (c *Config) askingSince(referendum int, now time.Time) time.Time {
+	givenUp, mixing := c.Tried.Add(longestBreak), c.Manifest.Mixing
+	asking := now.Before(givenUp)
+	for chosen := range c.Choices {
+		closes := c.Manifest.Referenda[chosen].Closes
 		asking = asking || mixing.LastCallBefore(closes).Before(givenUp) && now.Before(closes.Add(mixing.Overtime))
 	}
-	if !asking || c.Cast.IsZero() || c.Cast.After(now) {
+	_, wasCast := c.Choices[referendum]
+	if !asking || !wasCast || c.Cast.IsZero() || c.Cast.After(now) {
 		return now
 	}
-	return c.Cast
+	if r := &c.Manifest.Referenda[referendum]; c.Tried.Before(r.Opens) && now.After(mixing.LastCallBefore(r.Closes)) {
+		return now
+	}
+	return c.Cast.Add(-time.Duration(c.Earlier[referendum]) * time.Millisecond)
+}
+
+// earlierIn returns the field Earlier of a join for some lanes. It counts back from Cast, and so is empty if a ticket dates this visit in its place.
+func (c *Config) earlierIn(lanes federation.Lanes) (earlier []time.Duration) {
+	if len(c.Earlier) == 0 || !c.Began.Equal(c.Cast) || c.Manifest.Version < federation.SteadyVersion {
+		return nil
+	}
+	for _, referendum := range c.office().ReferendaOf(lanes) {
+		earlier = append(earlier, time.Duration(c.Earlier[referendum])*time.Millisecond)
+	}
+	return earlier
 }
 
 // keepTrying notes that the device is still trying, unless it has just done so.

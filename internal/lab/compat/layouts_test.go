@@ -57,6 +57,8 @@ var changedSinceTheLastRelease = []string{
 	"CertificateVersion = 3\t# record",
 	// The versions themselves.
 	"Version = 6\t# federation", "LinkVersion = 3\t# transport",
+	// A join may end with a time for each lane, but only under manifest 7. One without them keeps its bytes.
+	"AppendU64 AppendU8\t# protocol.Append", "# protocol.ParseJoin",
 	// A pulse may end with faint signs. One without them keeps its bytes.
 	"# ballotbox.readPulse",
 	// A follower's waiver passes only between servers. The stored ones are still read.

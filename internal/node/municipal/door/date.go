@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 	"referendum/protocol"
@@ -31,15 +32,16 @@ func (d *Door) date(g *guest, a *Arrival) bool {
 	}
 	a.Waited += way
 
-	shown := a.shown
+	// A ticket has one date, and counts only in the lanes that were open by then. So it cannot be moved on for the sake of one lane
+	// without making its voter punctual in others. A voter who needs a later date gets a new ticket, and the books keep what the old one showed.
 	a.Ticket = protocol.Ticket{Lanes: a.Lanes, Asked: a.Began}
-	if a.Lanes&^shown.Lanes == 0 {
+	if isOpen := a.Lanes &^ d.unopenedAt(now.UnixMilli()); a.Lanes&^a.shown.Lanes == 0 && isOpen&d.unopenedAt(a.shown.Asked) == 0 {
 		// It keeps all its lanes, since the voter may ask for them again. A long way counts
 		// only in part, or each delay of a device would date its voter earlier.
-		a.Ticket = protocol.Ticket{Lanes: shown.Lanes, Asked: min(shown.Asked, a.Began+max(way-timing.Resent, 0).Milliseconds())}
+		a.Ticket = protocol.Ticket{Lanes: a.shown.Lanes, Asked: min(a.shown.Asked, a.Began+max(way-timing.Resent, 0).Milliseconds())}
 	}
 	d.renew(a, now)
-	return !d.doubtful(g, shown, a, began)
+	return !d.doubtful(g, a, began)
 }
 
 // reckon returns the longest that a join can have been on its way, and when its visit began.
@@ -62,8 +64,8 @@ func (d *Door) reckon(g *guest, a *Arrival, now time.Time) (way time.Duration, b
 	return way, span{byItsWord.Add(-way - work - timing.Linger).UnixMilli(), byItsWord.Add(-leastWay).UnixMilli()}
 }
 
-// renew moves a ticket up to the opening of each lane for which this visit is in time, since it counts in none
-// that opened after it. It is never moved past a last call that it has made.
+// renew moves the ticket of a visit that has lasted through a lane's opening up to that opening, since it counts in no
+// lane that opened after it. It is never moved past a last call that it has made.
 func (d *Door) renew(a *Arrival, now time.Time) {
 	for lane := range a.Lanes.All() {
 		opens := d.opens(lane)
@@ -75,6 +77,10 @@ func (d *Door) renew(a *Arrival, now time.Time) {
 			a.Ticket.Asked = opens
 		}
 	}
+}
+
+func (d *Door) unopenedAt(unixMilli int64) federation.Lanes {
+	return d.Signer.Manifest().UnopenedAt(d.Signer.ID().Office, time.UnixMilli(unixMilli))
 }
 
 // opens and lastCall return a lane's times as a ticket has them, in Unix milliseconds.
@@ -93,13 +99,13 @@ type span struct{ earliest, latest int64 }
 const mostRedatings = 4
 
 // doubtful reports whether a join leaves open on which side of a last call its voter began, and another may show it.
-func (d *Door) doubtful(g *guest, shown protocol.Ticket, a *Arrival, began span) bool {
+func (d *Door) doubtful(g *guest, a *Arrival, began span) bool {
 	for lane := range a.Lanes.All() {
 		if g.joins == 0 && d.seemsJustLate(a, lane) {
 			return true
 		}
 		lastCall := d.lastCall(lane)
-		hasTicket := a.Lanes&^shown.Lanes == 0 && d.opens(lane) <= shown.Asked && shown.Asked <= lastCall
+		hasTicket := d.counts(a.shown, lane) && a.shown.Asked <= lastCall
 		isOpen := !hasTicket && began.earliest <= lastCall && lastCall < began.latest
 		if isOpen && g.redatings < mostRedatings && d.mayHaveStalled(g, a, began, lane) {
 			return true

@@ -216,3 +216,25 @@ func TestADeviceThatStallsIsNotDatedBackFromTheClosingTimeToLastCall(t *testing.
 		t.Errorf("it is dated %v early", early)
 	}
 }
+
+// She has tried both questions before their opening, and comes back in time for one.
+func TestATicketFromBeforeTheOpeningNeverComesToCountInALaneThatWasNotAskedForAgain(t *testing.T) {
+	p, join := newPorch(t), joinOf(0, 1)
+	join.Ticket = protocol.Ticket{Lanes: both, Asked: p.opens(0) - 1}
+	if ticket := p.arrival(join).Ticket; !p.counts(ticket, 0) || p.counts(ticket, 1) {
+		t.Errorf("her ticket is %+v, and the lanes opened at %d", ticket, p.opens(0))
+	}
+}
+
+func TestAVoterWhoAddsAQuestionAfterLastCallIsPunctualInJustTheEarlierOne(t *testing.T) {
+	p := newPorch(t)
+	p.closes = p.Wall().Add(town.Manifest.Mixing.LastCall - time.Minute)
+	for name, a := range map[string]*Arrival{
+		"by her ticket": {Join: protocol.Join{Lanes: both}, shown: protocol.Ticket{Lanes: 2, Asked: p.lastCall(1)}},
+		"by her word":   {Join: protocol.Join{Lanes: both, Earlier: []time.Duration{0, time.Minute}}},
+	} {
+		if a.Began = p.Wall().UnixMilli(); p.punctual(a) != 2 {
+			t.Errorf("%s she is punctual in the lanes %b", name, p.punctual(a))
+		}
+	}
+}

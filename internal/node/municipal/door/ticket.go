@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/timing"
+	"referendum/protocol"
 )
 
 // A Book keeps joins until the log has them. Package guestbook has the real ones.
@@ -63,10 +64,17 @@ func (d *Door) punctual(a *Arrival) (lanes federation.Lanes) {
 	return lanes
 }
 
-// askedFor returns when a voter first asked for a lane, in Unix milliseconds. A ticket from before its opening does not count.
+// askedFor returns when a voter first asked for a lane, in Unix milliseconds. That is by this visit, by
+// earlier ones that her device has carried on, or by a ticket. Whatever else she asks for has no part in it.
 func (d *Door) askedFor(a *Arrival, lane int) int64 {
-	if a.Ticket.Asked < d.opens(lane) {
-		return a.Began
+	asked := a.Began - a.EarlierIn(lane).Milliseconds()
+	if d.counts(a.shown, lane) {
+		asked = min(asked, a.shown.Asked)
 	}
-	return a.Ticket.Asked
+	return asked
+}
+
+// counts reports whether a ticket dates its voter in a lane. One from before the opening does not.
+func (d *Door) counts(t protocol.Ticket, lane int) bool {
+	return t.Lanes.Has(lane) && t.Asked >= d.opens(lane)
 }
