@@ -88,7 +88,7 @@ func (e *event) happen(t *turns, n node) {
 	switch {
 	case n == nil:
 		t.Hangup(v.conn)
-	case t.voters[v.conn] == nil: // the node has hung up
+	case t.voters[v.conn] == nil && (e.frame != nil || v.ending != host.Unreachable): // the node has hung up
 	case e.frame == nil:
 		delete(t.voters, v.conn)
 		n.Disconnected(v.conn, v.ending)

@@ -52,6 +52,25 @@ func TestAVoterWhosePacketsStopIsHungUpOnAndASilentOneIsNot(t *testing.T) {
 	}
 }
 
+func TestAVoterWhosePacketsStopIsNoticedThoughNothingMoreIsSent(t *testing.T) {
+	t.Parallel()
+	last, ended := make(chan *WebSocket, 1), make(chan host.Ending, 1)
+	server := serveSockets(t, func(socket *WebSocket) {
+		_ = socket.Send(must.Get(socket.Receive()))
+		last <- socket
+		_, _ = socket.Receive()
+		ended <- socket.Ending()
+	})
+	socket := must.Get(Dial(t.Context(), nil, server, []byte("join")))
+	defer socket.wire.Close()
+	must.Get(socket.Receive())
+	dropIncoming(socket)
+	must.Do(await(t, last).Send([]byte("the last beat")))
+	if got := await(t, ended); got != host.Unreachable {
+		t.Errorf("the ending is %v", got)
+	}
+}
+
 func TestAGoodbyeThatAcknowledgesNoBeatIsOfAVoterWhoHearsNothing(t *testing.T) {
 	t.Parallel()
 	for deaf, want := range map[bool]host.Ending{false: host.Goodbye, true: host.Unreachable} {

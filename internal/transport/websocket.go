@@ -64,6 +64,7 @@ type WebSocket struct {
 	flushing sync.Mutex   // which keeps messages in order
 	checked  time.Time    // when the other end was last looked for
 	wrote    [2]time.Time // when the last packet was first sent, and the one before it
+	watch    *time.Timer  // has it looked for again, if nothing more is sent
 	cutOff   bool         // it was not found
 	answer   []byte       // to the request, until it has been sent
 }
@@ -239,8 +240,34 @@ func (w *WebSocket) Flush() error {
 	if w.isDoors() && w.Served() {
 		delayAcks(w.wire) // the voter's goodbye comes next, and is answered at once
 	}
+	w.keepWatch()
 	_, err := w.tls.Write(d.Bytes())
 	return err
+}
+
+// keepWatch has checkReach run although the door may send nothing more. That is as soon
+// as the voter can count as cut off, or else once a further beat would be overdue.
+func (w *WebSocket) keepWatch() {
+	if !w.isDoors() {
+		return
+	}
+	wait := max(timing.Unacked-w.silence(), timing.MostBeat) + timing.Tick
+	if w.watch != nil {
+		w.watch.Reset(wait)
+		return
+	}
+	w.watch = time.AfterFunc(wait, func() {
+		w.flushing.Lock()
+		defer w.flushing.Unlock()
+		if w.checkReach(); !w.cutOff && overdue(w.wire, w.wrote) {
+			w.watch.Reset(timing.LeastBeat)
+		}
+	})
+}
+
+// silence returns how long ago the last frame came.
+func (w *WebSocket) silence() time.Duration {
+	return time.Since(w.opened) - time.Duration(w.heard.Load())
 }
 
 // onePacket is the most bytes that are sure to need no second.
@@ -259,7 +286,7 @@ func (w *WebSocket) checkReach() {
 	if !w.isDoors() || time.Since(w.checked) < timing.LeastBeat {
 		return
 	}
-	if time.Since(w.opened)-time.Duration(w.heard.Load()) < timing.Unacked {
+	if w.silence() < timing.Unacked {
 		return // the kernel would say the same, so a voter who is served at once costs no such call
 	}
 	if w.checked = time.Now(); unreachable(w.wire, timing.Unacked) {
@@ -308,5 +335,10 @@ func (w *WebSocket) Dismiss() {
 func (w *WebSocket) Close() error {
 	w.QueueClose()
 	_ = w.Flush() // finish returns the same error
+	w.flushing.Lock()
+	if w.watch != nil {
+		w.watch.Stop()
+	}
+	w.flushing.Unlock()
 	return w.wire.finish()
 }

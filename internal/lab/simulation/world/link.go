@@ -37,6 +37,9 @@ var (
 // deadLink is how long the ends take to notice that nothing gets through.
 const deadLink = 15 * time.Second
 
+// lastWords is how long a server that has hung up waits for its last frames to be acknowledged.
+const lastWords = 2 * time.Second
+
 // A Link is a voter's connection. Like TCP it keeps frames in order, and loses
 // none without losing all that follow.
 type Link struct {
@@ -238,6 +241,8 @@ func (p *process) Arriving(by time.Duration) bool {
 func (p *process) Hangup(conn host.Conn) {
 	if l := p.links[conn-1]; !l.serverClosed {
 		l.emit(Disconnected, nil)
-		l.serverDied()
+		if l.serverDied(); l.ending == host.Unreachable {
+			p.After(lastWords, func() { p.program.(Server).Disconnected(conn, host.Unreachable) })
+		}
 	}
 }
