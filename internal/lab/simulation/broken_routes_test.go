@@ -1,11 +1,16 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/base/must"
+	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/record"
+	"referendum/record/recordtest"
 )
 
 // A route is the way between a replica and another, or between a replica and a whole office.
@@ -77,4 +82,59 @@ func TestALoneReplicaOfAFailedProvinceHoldsNoTownBack(t *testing.T) {
 	}
 	v.Offices[province][0].Start()
 	v.must(v.Await("the seal of M", time.Minute, func() bool { return v.Seal(leaf, 0) != nil }))
+}
+
+// askFollowers repeats a request to all replicas but the leader, as officials do who cannot reach that one.
+func askFollowers(v *twoPolls, what string, office int, ask func(simulation.Node) (bool, error)) {
+	v.t.Helper()
+	followers := followersOf(v, office)
+	for end := v.Now() + 5*time.Second; v.Now() < end; v.Pass(100 * time.Millisecond) {
+		confirmed := 0
+		each(followers, func(m *world.Machine) {
+			m.Turn(func() {
+				if done, _ := ask(simulation.NodeOn(m)); done {
+					confirmed++
+				}
+			})
+		})
+		if confirmed == len(followers) {
+			return
+		}
+	}
+	v.t.Errorf("%s has not taken effect", what)
+}
+
+func TestOfficialsNeedNoRouteToTheLeader(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	passUntil(v.Simulation, heldCloses+2*time.Second)
+	extension := v.extension(v.village, plannedPaperClose+5*time.Second, true)
+	askFollowers(v, "an extension", v.village, func(n simulation.Node) (bool, error) { return n.Order(extension) })
+	v.must(v.Await("the total", time.Minute, func() bool { return v.Seal(v.top, 0) != nil }))
+	filing := recordtest.Returned(v.Federation, recordtest.PaperCount(v.Federation, "M", 0, 0, 0))
+	askFollowers(v, "a return", leaf, func(n simulation.Node) (bool, error) { return n.File(filing) })
+}
+
+func TestATownNeedsNoRouteToTheLeadersAboveIt(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	province := v.Federation.Office("P")
+	v.Pass(5 * time.Second)
+	breakRoutes(v, route{v.Leader(province), v.Offices[leaf]}, route{v.Leader(v.top), slices.Concat(v.Offices[leaf], v.Offices[v.village])})
+	v.must(v.order(v.village, recordtest.Signed(v.Federation, must.Get(record.NewWithdrawal(v.Manifest, v.village, record.Withdrawal{Reason: "A misprint"})))))
+	atTop := func(is func(simulation.Node) bool) func() bool {
+		return func() (holds bool) {
+			m := v.Leader(v.top)
+			m.Turn(func() { holds = is(simulation.NodeOn(m)) })
+			return holds
+		}
+	}
+	if err := v.Await("the withdrawal", 10*time.Second, atTop(func(n simulation.Node) bool { return len(n.Status().Referenda[0].WithdrawnAt) > 0 })); err != nil {
+		t.Error(err)
+	}
+	v.must(v.Await("the return at M", 2*time.Minute, v.fileInM))
+	v.must(v.Await("the return at the district", 20*time.Second, atTop(func(n simulation.Node) bool {
+		_, filings, _ := n.PaperTotal(0)
+		return len(filings) > 0
+	})))
 }

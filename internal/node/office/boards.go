@@ -27,9 +27,13 @@ func (n *Node) officialReplaced() {
 func (n *Node) Boards() ([]federation.LoggedBoard, error) { return n.boards.All() }
 
 // Succeed implements public.Source.
-func (n *Node) Succeed(next *federation.Board) (done bool, _ error) { return n.boards.Succeed(next) }
+func (n *Node) Succeed(next *federation.Board) (done bool, _ error) {
+	done, err := n.boards.Succeed(next)
+	return n.passOnUnless(done, err, errandSuccession, next.Encode)
+}
 
 // LearnBoard implements public.Source.
 func (n *Node) LearnBoard(board federation.LoggedBoard) (done bool, _ error) {
-	return n.boards.Learn(board)
+	done, err := n.boards.Learn(board)
+	return n.passOnUnless(done, err, errandBoard, func() []byte { return board.Statement.Append(nil) })
 }

@@ -13,12 +13,13 @@ import (
 )
 
 // Order implements public.Source. Its sender asks every replica until the order is
-// carried out, so a follower has nothing to do, and a lost proposal is made again.
+// carried out, so a lost proposal is made again.
 func (n *Node) Order(order *record.Order) (done bool, _ error) {
 	if order.LeaveOut != nil {
 		return n.leaveOut(order)
 	}
-	return n.order(order, order.Signers == n.id.Office || !n.pollsForSigners())
+	done, err := n.order(order, order.Signers == n.id.Office || !n.pollsForSigners())
+	return n.passOnUnless(done, err, errandOrder, order.Dispatched)
 }
 
 // pollsForSigners reports whether an office must ask who another's officials now are. Under an

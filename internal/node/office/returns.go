@@ -57,7 +57,10 @@ func (n *Node) endRegister() {
 }
 
 // File implements public.Source.
-func (n *Node) File(f record.Filing) (done bool, _ error) { return n.returns.File(f) }
+func (n *Node) File(f record.Filing) (done bool, _ error) {
+	done, err := n.returns.File(f)
+	return n.passOnUnless(done, err, errandFiling, func() []byte { return f.Text })
+}
 
 // PaperTotal implements public.Source.
 func (n *Node) PaperTotal(referendum int) (*record.PaperTotal, []record.Filing, error) {

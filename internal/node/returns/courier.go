@@ -71,7 +71,7 @@ func (r *Registry) send(s *shelf) (again bool) {
 	return true
 }
 
-// deliver sends to every replica, so the leader is among them and none need pass anything on.
+// deliver sends to every replica, since any of them may be the only one that it reaches.
 func (r *Registry) deliver(s *shelf, to *recipient, first int) {
 	to.passByAt = cmp.Or(to.passByAt, r.Host.Now()+patience)
 	message := encodeDelivery(s, first, min(first+perDelivery, s.signed()))
@@ -80,8 +80,8 @@ func (r *Registry) deliver(s *shelf, to *recipient, first int) {
 	}
 }
 
-// Peer takes a message of host.KindReturns.
-func (r *Registry) Peer(from federation.ReplicaID, message []byte) {
+// Peer takes a message of host.KindReturns, and reports whether it has returns that the book lacks.
+func (r *Registry) Peer(from federation.ReplicaID, message []byte) (isNews bool) {
 	switch kind, body := split(message); {
 	case !r.status.Ready:
 	case kind == kindAck:
@@ -90,20 +90,34 @@ func (r *Registry) Peer(from federation.ReplicaID, message []byte) {
 		d, err := r.openDelivery(body)
 		if err != nil || d.total.Office != from.Office {
 			r.Host.Log().Warn("refused a delivery of returns", "from", r.m.ReplicaName(from), "error", err)
-			return
+			return false
 		}
-		r.takeDelivery(from, d, message)
+		if isNews = r.proposeNews(d, message); !isNews {
+			r.acknowledge(from, d)
+		}
+	}
+	return isNews
+}
+
+// Offer takes a delivery that another replica of this office has passed on.
+func (r *Registry) Offer(message []byte) {
+	if kind, body := split(message); kind == kindDelivery && r.ready() {
+		if d, err := r.openDelivery(body); err == nil {
+			r.proposeNews(d, message)
+		}
 	}
 }
 
-func (r *Registry) takeDelivery(from federation.ReplicaID, d delivery, entry []byte) {
-	s := r.shelf(d.total.Referendum)
-	if news := s.lacks(d.filings); len(news) > 0 {
-		if r.mayPropose(news...) && len(r.signedOf(slices.Clone(news))) == len(news) {
-			r.propose(slices.Clone(entry), news...)
-		}
-		return
+func (r *Registry) proposeNews(d delivery, entry []byte) (isNews bool) {
+	news := r.shelf(d.total.Referendum).lacks(d.filings)
+	if len(news) > 0 && r.mayPropose(news...) && len(r.signedOf(slices.Clone(news))) == len(news) {
+		r.propose(slices.Clone(entry), news...)
 	}
+	return len(news) > 0
+}
+
+func (r *Registry) acknowledge(from federation.ReplicaID, d delivery) {
+	s := r.shelf(d.total.Referendum)
 	a, delivered := ack{referendum: s.Referendum, reached: d.first + len(d.filings)}, s.delivered()
 	for _, f := range d.filings {
 		if position, _ := s.Find(f); position >= delivered {

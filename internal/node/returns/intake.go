@@ -14,7 +14,7 @@ import (
 var errRegisterOpen = fmt.Errorf("%w: the office has not closed its polls yet", api.ErrNotReady)
 
 // File reports whether the office's signed total covers a filing, and otherwise tries to get it there. Its sender
-// asks every replica until a majority say so. Hence a follower has nothing to do, and a lost proposal is made again.
+// asks every replica until a majority say so. Hence a lost proposal is made again.
 func (r *Registry) File(f record.Filing) (done bool, _ error) {
 	signers := f.Document().Signers
 	return r.file(f, signers == r.self.Office || signers != r.m.OrderSigners(r.self.Office) || f.Document().NeedsStamp(r.m, r.self.Office))

@@ -13,6 +13,8 @@ import (
 
 var twoTowns = federationtest.New(federationtest.Flat(1, 1))
 
+var top = twoTowns.Signer(twoTowns.Manifest.Top, 0)
+
 func reportOf(town, ordered int) []byte {
 	order := must.Get(record.NewWithdrawal(twoTowns.Manifest, ordered, record.Withdrawal{Reason: "A misprint"}))
 	recordtest.Signed(twoTowns, order)
@@ -31,13 +33,13 @@ func TestOnlyMostOfATownCanReportItsWithdrawal(t *testing.T) {
 		"another town's order": {reportOf(0, 1), []federation.ReplicaID{{}, {Replica: 1}}, false},
 	} {
 		proposed := false
-		l := New(Config{Manifest: twoTowns.Manifest, Office: twoTowns.Manifest.Top, Propose: func([]byte) error {
+		l := New(Config{Signer: top, Propose: func([]byte) error {
 			proposed = true
 			return nil
 		}})
 		l.Changed(replica.Status{Ready: true})
 		for _, id := range c.from {
-			l.Peer(id, c.report)
+			l.Peer(id, twoTowns.Signer(id.Office, id.Replica).Statement(purposeReport, c.report).Append(nil))
 		}
 		if proposed != c.logged {
 			t.Errorf("%s: it is proposed: %v", name, proposed)
@@ -48,6 +50,9 @@ func TestOnlyMostOfATownCanReportItsWithdrawal(t *testing.T) {
 func FuzzReport(f *testing.F) {
 	f.Add(reportOf(0, 0))
 	f.Fuzz(func(_ *testing.T, report []byte) {
-		New(Config{Manifest: twoTowns.Manifest, Office: twoTowns.Manifest.Top}).Judge(replica.Entry{Data: report})
+		l := New(Config{Signer: top})
+		l.Changed(replica.Status{Ready: true})
+		l.Judge(replica.Entry{Data: report})
+		l.Offer(report)
 	})
 }
