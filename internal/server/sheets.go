@@ -28,8 +28,11 @@ func newWaitingRoom(t *turns, dial transport.DialFunc) host.Room {
 		return nil
 	}
 	return &waitingRoom{turns: t, address: address, client: &http.Client{
-		Timeout:       protocol.SheetFresh,
-		Transport:     &http.Transport{DialContext: dial.DialContext, ForceAttemptHTTP2: true, IdleConnTimeout: time.Minute},
+		Timeout: protocol.SheetFresh,
+		Transport: &http.Transport{
+			DialContext: dial.DialContext, ForceAttemptHTTP2: true,
+			TLSHandshakeTimeout: transport.GreetingTimeout, IdleConnTimeout: time.Minute,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }

@@ -57,6 +57,9 @@ func (dial DialFunc) through(choose func(address string) (*url.URL, error)) Dial
 		if via == nil {
 			return dial(ctx, network, address)
 		}
+		// Package http lets a dial run on after its request has been given up, and only the proxy would end it.
+		ctx, cancel := context.WithTimeout(ctx, GreetingTimeout)
+		defer cancel()
 		conn, err := dial.tunnel(ctx, via, address)
 		if err != nil {
 			return nil, proxyError{fmt.Errorf("reaching %s through the proxy %s, which HTTPS_PROXY names: %w", address, via.Host, err)}

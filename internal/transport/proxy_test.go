@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -148,4 +149,16 @@ func TestAProxysLoginIsUsedAsTypedAndNeverShown(t *testing.T) {
 			t.Errorf("with %s the error is: %v", typed, err)
 		}
 	}
+}
+
+func TestASilentProxyHoldsNoDialForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		silent := DialFunc(func(context.Context, string, string) (net.Conn, error) { return near, nil })
+		via := func(string) (*url.URL, error) { return &url.URL{Scheme: "http", Host: "proxy.invalid"}, nil }
+		if _, err := silent.through(via)(t.Context(), "tcp", "north.invalid:7100"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
