@@ -56,8 +56,10 @@ func guard(cell string) string {
 	return cell
 }
 
+// likeFormula skips quotation marks too, since a reader that splits at semicolons takes a doubled one for an empty quotation.
 func likeFormula(cell string) bool {
-	return strings.IndexAny(strings.TrimLeftFunc(cell, unicode.IsSpace), "=+-@＝＋－＠") == 0
+	isSkipped := func(r rune) bool { return unicode.IsSpace(r) || r == '"' }
+	return strings.IndexAny(strings.TrimLeftFunc(cell, isSkipped), "=+-@＝＋－＠") == 0
 }
 
 // Plain returns a cell without the apostrophes that a Writer put in it.

@@ -27,3 +27,12 @@ func TestNoSemicolonStartsAFormula(t *testing.T) {
 		t.Errorf("got %q, which reads as %q", out.String(), Plain(guarded))
 	}
 }
+
+func TestNoQuotationMarkHidesAFormula(t *testing.T) {
+	const cell = `Flooded;"=1+1;`
+	var out strings.Builder
+	w := NewWriter(&out)
+	if w.Write(cell) != nil || w.Flush() != nil || out.String() != `"Flooded;'""=1+1;"`+"\r\n" || Plain(`Flooded;'"=1+1;`) != cell {
+		t.Errorf("got %q", out.String())
+	}
+}
