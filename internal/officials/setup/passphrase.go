@@ -38,6 +38,9 @@ func lockKey(key sig.PrivateKey, passphrase string) ([]byte, error) {
 	if passphrase == "" {
 		return line, nil
 	}
+	if _, err := plaintext.ToUTF8([]byte(passphrase)); err != nil { // nobody could type it again
+		return nil, errors.New("the passphrase is not UTF-8 text: save its file as UTF-8, or set the terminal to that")
+	}
 	// One keyboard types an accent as part of its letter, and another after it.
 	if passphrase = norm.NFC.String(passphrase); utf8.RuneCountInString(passphrase) < shortestPassphrase {
 		return nil, fmt.Errorf("a passphrase needs at least %d characters, such as four words that you have drawn at random", shortestPassphrase)
@@ -130,5 +133,5 @@ func readOneLine(r io.Reader) (string, error) {
 			break
 		}
 	}
-	return strings.TrimSuffix(string(line), "\r"), nil
+	return strings.TrimPrefix(strings.TrimSuffix(string(line), "\r"), "\ufeff"), nil
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 )
 
@@ -39,5 +41,14 @@ func TestAKeyOpensOnlyWithItsPassphrase(t *testing.T) {
 	must.Do(SetPassphrase(secret, key, ""))
 	if must.Get(ReadKey(secret)) != key {
 		t.Error("without its passphrase it is another key")
+	}
+}
+
+func TestAPassphraseFromAWindowsFileCanBeTypedAgain(t *testing.T) {
+	key := federationtest.New(federationtest.Flat(1)).Organiser
+	_, err := lockKey(key, "gr\xfcne Wiese am Bach")
+	wantError(t, err, "not UTF-8")
+	if got := must.Get(readOneLine(strings.NewReader("\ufeffgrüne Wiese am Bach\r\n"))); got != "grüne Wiese am Bach" {
+		t.Errorf("a line with a byte-order mark is read as %q", got)
 	}
 }
