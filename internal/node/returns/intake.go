@@ -45,6 +45,11 @@ func (r *Registry) file(f record.Filing, knowsSigners bool) (done bool, _ error)
 	if err := cmp.Or(r.checkLogged(f, seal), unsealed); err != nil {
 		return false, err
 	}
+	if f.Return != nil && f.Return.BelowFloor(r.m) { // a log may hold one that only an earlier release took, but gets no more of them
+		if err := s.CheckDecisive(f.Return, seal.Seal); err != nil {
+			return false, err
+		}
+	}
 	switch {
 	case r.Embargoed != nil && r.Embargoed(referendum):
 		return false, fmt.Errorf("%w: %s", api.ErrNotReady, EmbargoWords)
