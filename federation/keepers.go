@@ -13,8 +13,8 @@ const (
 	easyRoll, easyTotal = 2, 4
 	// copiesPerHolding is how many logs an office can merely store for the cost of being a holder of one.
 	copiesPerHolding = 4
-	// mostOwnKeepers is how many of an office's six keepers its own operator may run.
-	mostOwnKeepers = 2
+	// MostOwnKeepers is how many of an office's six keepers its own operator may run.
+	MostOwnKeepers = 2
 )
 
 // Capacity returns the roll that an office's machines and line are taken to be fit for. The manifest
@@ -124,7 +124,7 @@ func (p *placement) addKeepers(office int) {
 		keeper := p.best(office, all, spaced, func(int) overlap { return runsNothingElse })
 		all, added = append(all, keeper), append(added, keeper)
 	}
-	if p.operators.inSameHands(office, all) > mostOwnKeepers {
+	if p.operators.inSameHands(office, all) > MostOwnKeepers {
 		return
 	}
 	o.Keepers = slices.Insert(o.Keepers, first, added...)

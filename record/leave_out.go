@@ -12,6 +12,8 @@ import (
 const (
 	leaveOutLabel = "referendum leave out v1"
 
+	acceptKey, acceptedLoss = "accept", "loss"
+
 	// MaxLeaveOutLife is how far ahead of an office's clock an order to leave out a keeper may end.
 	// Officials judge the faults of one day, and a virtual machine that is resumed later still has its occasion.
 	MaxLeaveOutLife = 48 * time.Hour
@@ -26,6 +28,8 @@ type LeaveOut struct {
 	// Occasions has a number for each of the office's replicas, as its status gave it, or 0. A replica has a new one
 	// after each start and each loss of a leader, and then refuses the order. So no copy of it decides a later restore.
 	Occasions []uint64
+	// AcceptsLoss lets an office that has lost data go on although only that keeper may have its last entries.
+	AcceptsLoss bool
 }
 
 // HoldsAt reports whether a replica whose clock shows that time takes the order.
@@ -53,6 +57,9 @@ func NewLeaveOut(m *federation.Manifest, office int, l LeaveOut) (*Order, error)
 	for _, occasion := range l.Occasions {
 		body = fmt.Appendf(body, "occasion %d\n", occasion)
 	}
+	if l.AcceptsLoss {
+		body = fmt.Appendf(body, "%s %s\n", acceptKey, acceptedLoss)
+	}
 	document := Document{Signers: m.OrderSigners(office), purpose: federation.PurposeOrder, body: body}
 	return &Order{Document: document, Office: office, LeaveOut: &l}, nil
 }
@@ -70,6 +77,7 @@ func OpenPosted(m *federation.Manifest, text []byte) (*Order, error) {
 	for p.err == nil && len(l.Occasions) < len(m.Offices[office].Replicas) {
 		l.Occasions = append(l.Occasions, p.key("occasion").number())
 	}
+	l.AcceptsLoss = p.has(acceptKey) // the order is written anew and compared, which checks the rest of that line
 	if p.err != nil {
 		return nil, p.err
 	}

@@ -13,15 +13,17 @@ import (
 )
 
 type leaveOutCmd struct {
-	Keeper string `arg:"" help:"The keeper that is gone for good."`
-	Office string `required:"" placeholder:"ID" help:"The office that waits for it."`
+	Keeper     string `arg:"" help:"The keeper that is gone for good."`
+	Office     string `required:"" placeholder:"ID" help:"The office that waits for it."`
+	AcceptLoss bool   `help:"Go on after a restore or a rebuild although only that keeper may have the last ballots. The seal then says so."`
 	signing
 	errand
 }
 
 func (*leaveOutCmd) Help() string {
 	return "Have the keeper rebuilt instead if that can be done. " +
-		"If the office was restored or rebuilt too, and only keepers that are left out had its last entries, this order loses them."
+		"An office that knows that it has lost data refuses an order that could drop ballots, unless it has --accept-loss. " +
+		"An office that was restored cannot always know, so start its keepers first, and add that option if they are gone."
 }
 
 func (c *leaveOutCmd) Run(ctx context.Context) error {
@@ -41,7 +43,7 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	}
 	// Noon of the next day in UTC is the same for two officials who sign at different machines.
 	until := time.Now().Truncate(24 * time.Hour).Add(36 * time.Hour)
-	order, err := record.NewLeaveOut(m, office, record.LeaveOut{Keeper: keeper, Until: until, Occasions: occasions})
+	order, err := record.NewLeaveOut(m, office, record.LeaveOut{Keeper: keeper, Until: until, Occasions: occasions, AcceptsLoss: c.AcceptLoss})
 	if err != nil {
 		return err
 	}

@@ -284,7 +284,7 @@ func TestOneOfTwoRivalReplacementsHoldsInAStorm(t *testing.T) {
 
 // leaveOut returns an order to the town that the old key has signed.
 func (r *reshuffle) leaveOut(keeper int) *record.Order {
-	l := record.LeaveOut{Keeper: keeper, Until: federationtest.Opens.Add(time.Hour)}
+	l := record.LeaveOut{Keeper: keeper, Until: federationtest.Opens.Add(time.Hour), AcceptsLoss: true}
 	each(r.Offices[leaf], func(m *world.Machine) {
 		m.Turn(func() { l.Occasions = append(l.Occasions, simulation.NodeOn(m).Status().Occasion) })
 	})

@@ -96,7 +96,7 @@ func TestNoOfficeIsRecordedAsFailedDuringAnExtensionAtOrBeneathIt(t *testing.T) 
 		"those above are down at the time": func(t *testing.T, s *simulation.Simulation) {
 			killOffice(s, heldParent)
 			killOffice(s, heldTop)
-			leaveOutEverywhere(t, s, heldParent)
+			leaveOutEverywhere(t, s, heldParent, heldTop)
 			orderM(t, s)
 			restartOffices(s, heldParent, heldTop)
 		},

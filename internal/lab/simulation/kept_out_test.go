@@ -315,7 +315,7 @@ func TestOfficesThatHaveHungUpHoldNoTown(t *testing.T) {
 		for _, far := range slices.Concat(s.Offices[2:]...) {
 			s.After(townCloses+40*sec-s.Now(), outages["kill"](far))
 		}
-		leaveOutEverywhere(t, s, 2)
+		leaveOutEverywhere(t, s, 2, 3)
 		s.Pass(4 * sec)
 		for _, m := range s.Offices[parent] {
 			s.After(5*sec, m.Pause())

@@ -164,7 +164,7 @@ func TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo(t *testing.T) {
 	s.Pass(5 * time.Second)
 	killOffice(s, 2)
 	killOffice(s, 3)
-	leaveOutEverywhere(t, s, 2)
+	leaveOutEverywhere(t, s, 2, 3)
 	passUntil(s, heldCloses+time.Minute)
 	away := []string{"N2", "P"}
 	for _, node := range s.Running(leaf) {

@@ -154,15 +154,17 @@ func giveOrder(s *simulation.Simulation, office int, order *record.Order) (done 
 	return done, err
 }
 
-// leaveOutEverywhere has each running office do without a keeper that has just failed. Those need that which have only one left.
-func leaveOutEverywhere(t *testing.T, s *simulation.Simulation, keeper int) {
+// leaveOutEverywhere has each running office do without some keepers that have just failed. Those need that which have only one left.
+func leaveOutEverywhere(t *testing.T, s *simulation.Simulation, keepers ...int) {
 	t.Helper()
 	for office, o := range s.Manifest.Offices {
-		if len(s.Running(office)) == 0 || !slices.Contains(o.Keepers, keeper) {
-			continue
-		}
-		if _, err := giveOrder(s, office, leaveOutOrder(s, office, keeper, time.Hour)); err != nil {
-			t.Fatal(err)
+		for _, keeper := range keepers {
+			if len(s.Running(office)) == 0 || !slices.Contains(o.Keepers, keeper) {
+				continue
+			}
+			if _, err := giveOrder(s, office, leaveOutOrder(s, office, keeper, time.Hour)); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }

@@ -27,8 +27,7 @@ type enquiry struct {
 	nonce   uint64
 	began   time.Duration
 	replies map[federation.ReplicaID]*federation.Board // nil before the first enquiry
-	leaving int                                        // the keeper that the latest order would leave out
-	heard   func()                                     // to be called once for that order, or nil
+	heard   map[int]func()                             // to be called once, by the keeper that an order would leave out
 }
 
 // AskKeepers reports whether the keepers besides one that is to be left out have lately said who signs this
@@ -36,13 +35,13 @@ type enquiry struct {
 func (l *Ledger) AskKeepers(leaving int, heard func()) (haveReplied bool) {
 	if now := l.Host.Now(); l.enquiry.replies == nil || now >= l.enquiry.began+repliesLast {
 		random := sig.Random(l.Host.Rand())
-		l.enquiry = enquiry{nonce: wire.NewReader(random[:]).U64(), began: now, replies: map[federation.ReplicaID]*federation.Board{}}
+		l.enquiry = enquiry{nonce: wire.NewReader(random[:]).U64(), began: now, replies: map[federation.ReplicaID]*federation.Board{}, heard: map[int]func(){}}
 		l.Host.After(repliesDue, l.endEnquiry)
 	}
 	if l.othersHaveReplied(leaving) {
 		return true
 	}
-	l.enquiry.leaving, l.enquiry.heard = leaving, heard
+	l.enquiry.heard[leaving] = heard
 	for _, id := range l.m.KeeperReplicas(l.self.Office) {
 		l.Host.Send(id, host.KindBoards, wire.AppendU64(head(kindEnquiry), l.enquiry.nonce))
 	}
@@ -70,9 +69,11 @@ func (l *Ledger) othersHaveReplied(leaving int) bool {
 }
 
 func (l *Ledger) endEnquiry() {
-	if heard := l.enquiry.heard; heard != nil && l.othersHaveReplied(l.enquiry.leaving) {
-		l.enquiry.heard = nil
-		heard()
+	for _, leaving := range l.m.Offices[l.self.Office].Keepers {
+		if heard := l.enquiry.heard[leaving]; heard != nil && l.othersHaveReplied(leaving) {
+			delete(l.enquiry.heard, leaving)
+			heard()
+		}
 	}
 }
 

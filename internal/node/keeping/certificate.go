@@ -129,7 +129,7 @@ func (c Certificate) isBorneOutBy(log Log, report Report) bool {
 }
 
 func (j Judge) checkStrict(log Log, c Certificate) error {
-	return j.checkHolders(log, c, func(lists Lists, holders smallset.Set) bool { return j.Panel.RuleFor(lists).IsWritten(holders, Deep) })
+	return j.checkHolders(log, c, func(lists Lists, holders smallset.Set) bool { return j.Panel.holdsNote(lists.LeftOut(), holders, Deep) })
 }
 
 func (j Judge) checkHolders(log Log, c Certificate, areEnough func(Lists, smallset.Set) bool) error {

@@ -98,6 +98,13 @@ func leftOutBy(a, b Absence, hasList bool) LeftOut {
 	}
 }
 
+// without returns who is left out if both lists also did without some offices.
+func (o LeftOut) without(offices smallset.Set) LeftOut {
+	last, before := o.Last, o.Before
+	last.Offices, before.Offices = last.Offices|offices, before.Offices|offices
+	return leftOutBy(last, before, o.HasList)
+}
+
 // Append appends the encoding.
 func (o LeftOut) Append(b []byte) []byte {
 	return wire.AppendBool(o.Before.append(o.Last.append(b)), o.HasList)
@@ -151,8 +158,8 @@ func (p Panel) NextList(l Lists, seen Attendance) (Absence, ListStep) {
 	}
 }
 
-// absentOffices leaves out all but two of the offices, or one if there are only two.
-// One that is being taken back is not counted on yet, and so is none of those that remain. By order it leaves out all but one.
+// absentOffices leaves out the silent offices while [Panel.fewestCopies] remain, and those that an order names while one does.
+// One that is being taken back is not counted on yet, and so is none of those that remain.
 func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set {
 	absent := before &^ p.MajorityOffices(seen.Current)
 	silent := p.Offices() &^ p.MajorityOffices(seen.PresentForOffice)
@@ -163,8 +170,8 @@ func (p Panel) absentOffices(before smallset.Set, seen Attendance) smallset.Set 
 			}
 		}
 	}
-	leaveOut(silent&^seen.Ordered, max(len(p)/2, len(p)-copies))
 	leaveOut(silent&seen.Ordered, len(p)-1)
+	leaveOut(silent, len(p)-p.fewestCopies())
 	return absent
 }
 

@@ -56,7 +56,9 @@ func TestWhichMandatesSuffice(t *testing.T) {
 		votes, keepers string
 		want           bool
 	}{
-		{"cce", noOffice, true},
+		{"cce", noOffice, false},
+		{"cce", twoOffices, false},
+		{"cce", deepOnly, true},
 		{"cc.", deepOnly, true},
 		{"cc.", twoOffices, false},
 		{"ccf", noOffice, false},
@@ -104,9 +106,8 @@ func TestWhichReportsCertifyAnEntry(t *testing.T) {
 	}
 }
 
-// A follower knows all acknowledgements before any keeper has the entry.
 func TestOnlyTheLeaderSaysThatKeepersHoldAnEntry(t *testing.T) {
-	c := Certificate{Head: headAt(2, 7)}
+	c := Certificate{Head: headAt(2, 7), Reports: reportsBy(deepOnly, 2, headAt(2, 7))}
 	for replica := range 3 {
 		c.Acks = append(c.Acks, SignAck(fourKeepers.Signer(0, replica), c.Head, 0))
 	}
@@ -121,7 +122,7 @@ func TestOnlyTheLeaderSaysThatKeepersHoldAnEntry(t *testing.T) {
 // A liar has kept the true votes of term 1. A log with that mandate behind term 2 could not be loaded again.
 func TestTermsOfALogNeverGoBack(t *testing.T) {
 	for term, want := range map[uint64]bool{1: false, 3: true} {
-		var m Mandate
+		m := Mandate{Reports: reportsBy(deepOnly, term, chain.Head{})}
 		for replica := range 3 {
 			m.Votes = append(m.Votes, SignVote(fourKeepers.Signer(0, replica), term, 0, chain.Head{}, chain.Head{}))
 		}
@@ -143,6 +144,10 @@ func TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt(t *testi
 		{6, 3, leader, false},
 		{6, 3, follower, true},
 		{6, 6, follower, true},
+		{6, 2, nobodySigns, true},
+		{6, 4, nobodySigns, true},
+		{7, 2, nobodySigns, false},
+		{7, 4, nobodySigns, false},
 		{7, 3, follower, false},
 	} {
 		spec := federationtest.Flat(slices.Repeat([]int{40}, c.keepers)...)

@@ -63,7 +63,12 @@ type Mandate struct {
 	Reports []KeeperReport
 	// Waiver lets the votes of all replicas do without the reports of some keepers.
 	Waiver Waiver
+	// AcceptsLoss says that the office has started by an order that may have dropped entries.
+	AcceptsLoss bool
 }
+
+// lossMark is the last byte of a mandate that accepts a loss.
+const lossMark = 1
 
 func isMandate(data []byte) bool { return len(data) > 1 && data[0] == mandateMark }
 
@@ -73,15 +78,26 @@ func (m Mandate) Entry() []byte {
 	if m.Waiver.Offices != 0 {
 		b = m.Waiver.Append(b)
 	}
+	if m.AcceptsLoss {
+		b = append(b, lossMark)
+	}
 	return b
 }
 
 func readMandate(in *wire.Reader) Mandate {
 	m := Mandate{Leader: in.U8(), Votes: wire.ReadList(in, federation.MaxReplicas, ReadVote), Reports: readReports(in)}
-	if in.Len() > 0 {
+	if in.Len() > 1 {
 		m.Waiver = ReadWaiver(in)
 	}
+	if m.AcceptsLoss = in.Len() > 0; m.AcceptsLoss && in.U8() != lossMark {
+		in.Fail("a mandate ends in an unknown mark")
+	}
 	return m
+}
+
+// AcceptsLoss reports whether an entry is a mandate with [Mandate.AcceptsLoss].
+func AcceptsLoss(data []byte) bool {
+	return isMandate(data) && readMandate(wire.NewReader(data[1:])).AcceptsLoss
 }
 
 // backs reports whether a keeper's report is for a claim to the term that is to follow a log.
@@ -100,7 +116,7 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 		}
 	}
 	voters := sortVoters(m.Votes, log, noted)
-	rule, majority := j.Panel.RuleFor(log.Lists), majorityOf(j.replicas())
+	majority := majorityOf(j.replicas())
 	isUnanimous := voters.covered.Len() == j.replicas()
 	isDeep := func(list Absence, holders smallset.Set) bool { return j.Panel.isWrittenBy(list, holders, Deep) }
 	isMissed := func(list Absence, holders smallset.Set) bool {
@@ -125,7 +141,7 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 		// Somebody has lied in the log's last term. If that term's leader is honest, keepers hold what has counted on the light
 		// path, and a reading meets them. If it is the liar, any other replica is honest and has that.
 		lastLeader, known := log.Leaders.Of(log.End.Term)
-		return known && rule.IsRead(backers, Shallow) && voters.covered.With(lastLeader, false) != 0
+		return known && j.Panel.meetsEveryNote(log.Lists.LeftOut(), backers, Shallow) && voters.covered.With(lastLeader, false) != 0
 	}
 }
 

@@ -76,12 +76,24 @@ func (p Panel) MajorityOffices(keepers smallset.Set) (offices smallset.Set) {
 // Offices returns all the offices.
 func (p Panel) Offices() smallset.Set { return 1<<len(p) - 1 }
 
-// widestReading is the most offices that a reading needs.
-const widestReading = 4
+// copies is how many keeper offices hold whatever has counted, at the least. So any one may be restored or emptied.
+const copies = 2
 
-// Spare returns how many of some listed offices a reading may do without: none of up to four, one of five, and two of six.
-// A note makes up for that. Whatever it needs of a number of offices, it needs of that many more.
-func Spare(listed smallset.Set) int { return max(0, listed.Len()-widestReading) }
+// fewestCopies is below how many offices no keeper's silence takes an office. It is more than the office's own operator runs,
+// which is up to two of six keepers, or one of fewer. So that operator's restore leaves a copy.
+func (p Panel) fewestCopies() int {
+	if len(p) == federation.MaxKeepers {
+		return federation.MostOwnKeepers + 1
+	}
+	return copies
+}
+
+// narrowPanel is the most listed offices of which none is spare.
+const narrowPanel = 4
+
+// Spare returns how many of some listed offices may be missing from both a note and the keepers that meet it: none of up to four,
+// one of five, and two of six. Whatever a note needs of a number of offices, it needs of that many more.
+func Spare(listed smallset.Set) int { return max(0, listed.Len()-narrowPanel) }
 
 func (p Panel) isEveryOffice(offices smallset.Set) bool { return offices == p.Offices() }
 

@@ -26,9 +26,7 @@ type Rule struct {
 	Unsure smallset.Set
 	// AfterLoss says that the office knows that its own disks are old or empty.
 	AfterLoss bool
-	// ChecksKeepers says that followers do: see [Judge.ChecksKeepers].
-	ChecksKeepers bool
-	// Waived holds the offices whose reports they do without: see [Waiver].
+	// Waived holds the offices whose reports the followers do without: see [Waiver].
 	Waived smallset.Set
 }
 
@@ -37,42 +35,23 @@ func (p Panel) RuleFor(l Lists) Rule {
 	return Rule{Panel: p, LeftOut: l.LeftOut()}
 }
 
-// IsWritten reports whether every later reading will meet a note that some keepers hold, even if one of their offices loses it.
-// If it is written deep, they also share a keeper with any others who hold a note deep.
+// IsWritten reports whether every later reading will meet a note that some keepers hold, even if one operator's keepers lose it.
+// They also share a keeper with any others who hold a note, unless an order gives that one up.
 func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
-	if d == Shallow && !r.hasTwoCopies(holders) { // a deep note has them by each list
-		return false
-	}
-	return r.Panel.isWrittenBy(r.LeftOut.Last, holders, d) && r.Panel.isWrittenBy(r.LeftOut.Before, holders, d)
+	return r.hasCopies(holders) && r.Panel.holdsNote(r.LeftOut, holders, d) && r.Panel.certifiesByBoth(r.LeftOut, holders, r.Waived)
 }
 
-// copies is how many keeper offices hold whatever has counted. So any one may be restored, emptied or skipped.
-const copies = 2
-
-// hasTwoCopies counts no office that some reading may do without: none that is left out, and not as many as are spare.
-func (r Rule) hasTwoCopies(holders smallset.Set) bool {
-	for _, list := range []Absence{r.LeftOut.Last, r.LeftOut.Before} {
-		listed := r.Panel.Offices() &^ list.Offices
-		// An order for a silent office gives up the second copy, however many are listed.
-		if Spare(listed) > 0 && listed&r.spared() == 0 && (r.Panel.MajorityOffices(holders)&listed).Len() < copies+Spare(listed) {
-			return false
-		}
-		if r.ChecksKeepers && !r.Panel.certifiesBy(list, holders, r.Waived) {
+// hasCopies reports whether enough offices hold a note. It counts none that some reading may do without: none that is left out,
+// and not as many as are spare. Only an order lowers the demand, and only by the silent or late offices that it names.
+func (r Rule) hasCopies(holders smallset.Set) bool {
+	holding, givenUp := r.Panel.MajorityOffices(holders), r.Panel.MajorityOffices(r.Silent|r.Late)&r.Skipped
+	for _, list := range []Absence{r.LeftOut.Last, r.LeftOut.Before, r.LeftOut.InEither} {
+		countedOn := r.Panel.Offices() &^ list.Offices &^ givenUp
+		if needed := max(r.Panel.fewestCopies(), copies+Spare(countedOn)); (holding & countedOn).Len() < min(needed, countedOn.Len()) {
 			return false
 		}
 	}
-	countedOn := r.Panel.Offices() &^ r.LeftOut.InEither.Offices &^ r.spared()
-	return (r.Panel.MajorityOffices(holders) & countedOn).Len() >= min(copies, countedOn.Len())
-}
-
-// spared returns the offices that a list may leave out although only one copy remains: the silent or late ones that the officials
-// have named, or a silent one of just two. That list needs a leader whose entries count, so they are spared before it is written.
-func (r Rule) spared() smallset.Set {
-	named := r.Panel.MajorityOffices(r.Silent|r.Late) & r.Skipped
-	if len(r.Panel) == copies {
-		return named | r.Panel.MajorityOffices(r.Silent)
-	}
-	return named
+	return true
 }
 
 // CanWriteList reports whether some keepers could hold a new list.
@@ -98,6 +77,10 @@ func (r Rule) shutsOutEarlierTerms(holders smallset.Set) bool {
 func (r Rule) isEverybody(keepers smallset.Set) bool {
 	whole := r.Panel.WholeOffices(keepers)
 	return whole&^r.Skipped != 0 && r.Panel.isEveryOffice(whole|r.Skipped)
+}
+
+func (p Panel) holdsNote(out LeftOut, holders smallset.Set, d Depth) bool {
+	return p.isWrittenBy(out.Last, holders, d) && p.isWrittenBy(out.Before, holders, d)
 }
 
 func (p Panel) isWrittenBy(list Absence, holders smallset.Set, d Depth) bool {
@@ -126,16 +109,33 @@ func (p Panel) isWrittenBy(list Absence, holders smallset.Set, d Depth) bool {
 	}
 }
 
-// IsRead reports whether some keepers, between them, know of every note that was written.
+// IsRead reports whether some keepers, between them, know of every note that was written, even if one operator has restored its own.
 func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 	heard = r.withoutBlankOffices(heard)
 	if !r.allowsForReturns(heard, d) {
 		return false
 	}
-	if r.isReadWithoutSkipped(heard, d) {
-		return true
+	isRead := func(out LeftOut) bool {
+		return r.Panel.meetsEveryNote(out, heard, d) && r.Panel.outlastsAnOperator(out, heard)
 	}
-	return r.Panel.isReadBy(r.LeftOut.Last, heard, d) && r.Panel.isReadBy(r.LeftOut.Before, heard, d)
+	// An order has the reading do without the offices that it names. The officials answer for a note that relied on those.
+	return isRead(r.LeftOut) || d == Shallow && isRead(r.LeftOut.without(r.Skipped))
+}
+
+// meetsEveryNote reports whether some keepers share an office with all who can have written a note, with or without an order.
+func (p Panel) meetsEveryNote(out LeftOut, heard smallset.Set, d Depth) bool {
+	return p.isReadBy(out.Last, heard, d) && p.isReadBy(out.Before, heard, d)
+}
+
+// outlastsAnOperator reports whether some keepers have majorities of five of six listed offices, or of all of fewer.
+// They then share [Panel.fewestCopies] offices with every note that rests on no order.
+func (p Panel) outlastsAnOperator(out LeftOut, heard smallset.Set) bool {
+	for _, list := range []Absence{out.Last, out.Before} {
+		if listed := p.Offices() &^ list.Offices; (listed &^ p.MajorityOffices(heard)).Len() > max(0, Spare(listed)-1) {
+			return false
+		}
+	}
+	return true
 }
 
 // withoutBlankOffices drops the offices that have lost most of their disks. Such a one knows nothing until it is told again.
@@ -174,13 +174,6 @@ func (r Rule) allowsForReturns(heard smallset.Set, d Depth) bool {
 		// Without a sign of a loss this is just what a power cut looks like, and the officials answer for their order.
 		return !r.AfterLoss || r.Panel.WholeOffices(^sure)&listed == 0
 	}
-}
-
-// isReadWithoutSkipped reports whether some keepers know of every note, unless it relied on a skipped office. The officials answer for that.
-func (r Rule) isReadWithoutSkipped(heard smallset.Set, d Depth) bool {
-	last, before := r.LeftOut.Last, r.LeftOut.Before
-	last.Offices, before.Offices = last.Offices|r.Skipped, before.Offices|r.Skipped
-	return r.Skipped != 0 && d == Shallow && r.Panel.isReadBy(last, heard, d) && r.Panel.isReadBy(before, heard, d)
 }
 
 func (p Panel) isReadBy(list Absence, heard smallset.Set, d Depth) bool {

@@ -79,12 +79,15 @@ func TestWhichKeepersAreEnough(t *testing.T) {
 		{"three of six", "xxx xxx xxx x.. x.. x..", settled, Shallow, false, false},
 		{"four majorities of six", "xx. xx. xx. xx. ... ...", settled, Deep, true, false},
 		{"two of six whole", "xxx xxx xx. xx. xx. xx.", settled, Shallow, true, false},
-		{"three of six whole and a majority", "xxx xxx xxx xx. ... ...", settled, Shallow, true, true},
+		{"three of six whole and two majorities", "xxx xxx xxx xx. xx. ...", settled, Shallow, true, true},
 		{"three of six whole, deep", "xxx xxx xxx xx. xx. xx.", settled, Deep, true, false},
-		{"four of six whole", "... ... xxx xxx xxx xxx", settled, Deep, true, true},
+		{"four of six whole", "... ... xxx xxx xxx xxx", settled, Deep, true, false},
+		{"five of six whole", "... xxx xxx xxx xxx xxx", settled, Deep, true, true},
+		{"two of four without the last", "xxx xxx ... ...", settled, Shallow, false, false},
 		{"three of five whole", "... ... ... xxx xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, false},
 		{"three of five while the sixth is being left out", "... ... ... xxx xxx xxx", listsOf(nobody, firstOffice), Shallow, false, false},
-		{"four of five", "... ... xxx xxx xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, true},
+		{"four of five", "... ... xxx xxx xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, false},
+		{"all of five", "... xxx xxx xxx xxx xxx", listsOf(firstOffice, firstOffice), Deep, true, true},
 	} {
 		p, keepers := picture(c.keepers)
 		rule := p.RuleFor(c.lists)

@@ -15,19 +15,13 @@ import (
 
 const purposeWaiver sig.Purpose = "order held"
 
-// ChecksKeepers reports whether every certificate and mandate of an office needs reports.
-// An office with two or four keepers goes on with either half of those, so no reports would help it.
-func (j Judge) ChecksKeepers() bool { return len(j.Panel) != 2 && len(j.Panel) != 4 }
-
 // mayLackReports reports whether an entry's proof may be one that release 0.11.0 or an earlier one stored without the keepers' reports.
 // Those left them out under manifest 5, with two or four keepers, and beside a blanket waiver. A replica must still be able to copy such a log.
 func (j Judge) mayLackReports(w Waiver, term uint64, leader int) bool {
 	switch {
-	case !j.ChecksKeepers():
-		return true
 	case !j.judgesEntry || j.Manifest.Version >= federation.SteadyVersion:
 		return false
-	case j.Manifest.Version < federation.LineageVersion:
+	case j.Manifest.Version < federation.LineageVersion || len(j.Panel) == 2 || len(j.Panel) == 4:
 		return true
 	default:
 		return w.isBlanket() && w.Replica != leader && j.checkReplica(purposeWaiver, w.Replica, wire.AppendU64(nil, term), w.Signature) == nil
@@ -96,6 +90,9 @@ func (p Panel) certifiesBy(list Absence, holders, waived smallset.Set) bool {
 
 // Certifies reports whether the reports of some keepers are enough for a light certificate, by the last two of some lists.
 func (p Panel) Certifies(lists Lists, holders, waived smallset.Set) bool {
-	out := lists.LeftOut()
+	return p.certifiesByBoth(lists.LeftOut(), holders, waived)
+}
+
+func (p Panel) certifiesByBoth(out LeftOut, holders, waived smallset.Set) bool {
 	return p.certifiesBy(out.Last, holders, waived) && p.certifiesBy(out.Before, holders, waived)
 }

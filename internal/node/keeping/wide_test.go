@@ -60,7 +60,7 @@ func TestEveryWideReadingMeetsEveryNote(t *testing.T) {
 				}
 				met++
 				shared, sound := p.MajorityOffices(m.writers)&p.MajorityOffices(m.readers), p.MajorityOffices(m.writers&m.readers)
-				if shared.Len() < copies || sound.Len() < int(d) {
+				if shared.Len() < p.fewestCopies() || sound.Len() < int(d) {
 					t.Fatalf("at depth %d, %o write and %o read without %o", d, m.writers, m.readers, m.leftOut)
 				}
 			}

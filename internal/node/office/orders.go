@@ -99,7 +99,7 @@ func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
 			return false, boards.Refusal(err, api.ErrRefused)
 		}
 	}
-	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, occasion)
+	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, occasion, order.LeaveOut.AcceptsLoss)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", api.ErrRefused, err)
 	}

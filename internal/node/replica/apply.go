@@ -8,7 +8,7 @@ import (
 
 func entryOf(e *pb.Entry) Entry {
 	if keeping.IsOwnEntry(e.GetData()) {
-		return Entry{Index: e.GetIndex(), Term: e.GetTerm()}
+		return Entry{Index: e.GetIndex(), Term: e.GetTerm(), AcceptsLoss: keeping.AcceptsLoss(e.GetData())}
 	}
 	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
 }
@@ -28,6 +28,7 @@ func (r *Replica) applyNext() (size int) {
 	effect := r.machine.Judge(e)
 	r.applied, r.appliedTerm, e.Finding, e.Stored = e.Index, e.Term, nil, r.stored(e.Index)
 	r.machine.Apply(e, effect)
+	r.owesLossMark = r.owesLossMark && (!e.AcceptsLoss || e.Index <= r.readyGoal.Index)
 	r.took(Commit, examined.began)
 	r.saveEffect(r.log.head(e.Index), effect)
 	r.announce()

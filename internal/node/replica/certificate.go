@@ -26,22 +26,18 @@ func (r *Replica) certify() {
 	}
 }
 
-// lastWritten returns the last entry of this leader's term that is written, by what held says of each keeper.
-func (r *Replica) lastWritten(d keeping.Depth, held func(*panelist) disklog.Position) uint64 {
+// lastWritten returns the last entry of this leader's term that is written, by the keepers' reports.
+func (r *Replica) lastWritten(d keeping.Depth) uint64 {
 	holds := make([]disklog.Position, 0, smallset.Capacity)
 	for _, s := range r.panel.panelists {
-		holds = append(holds, held(s))
+		holds = append(holds, r.reported(s))
 	}
 	return r.rule().LastWritten(r.consent.term, holds, d)
 }
 
 // lightCertificate is for what every replica has synced. That outlasts any one old disk, so a shallow note is enough.
 func (r *Replica) lightCertificate() (c keeping.Certificate, ok bool) {
-	held := func(s *panelist) disklog.Position { return s.holds }
-	if r.judge().ChecksKeepers() {
-		held = r.reported
-	}
-	index := min(r.signedByAll(), r.lastWritten(keeping.Shallow, held))
+	index := min(r.signedByAll(), r.lastWritten(keeping.Shallow))
 	if r.waived() != 0 && !r.panel.members.Certifies(r.log.lists, r.reporters(r.log.head(index).Position), 0) {
 		c.Waiver, index = r.waivers.got, min(index, r.waivers.got.Index)
 	}
@@ -59,7 +55,7 @@ func (r *Replica) lightCertificate() (c keeping.Certificate, ok bool) {
 		c.Acks = append(c.Acks, ack)
 	}
 	c.Head, c.Incarnation = r.log.head(index), r.incarnation
-	if r.judge().ChecksKeepers() && !r.addReports(&c) {
+	if !r.addReports(&c) {
 		return c, false
 	}
 	c.Word = keeping.SignCounted(r.signer, c.Head)
@@ -83,7 +79,7 @@ func (r *Replica) reporters(entry disklog.Position) smallset.Set {
 
 // strictCertificate is for what only a majority has synced.
 func (r *Replica) strictCertificate() (c keeping.Certificate, ok bool) {
-	index := r.lastWritten(keeping.Deep, r.reported)
+	index := r.lastWritten(keeping.Deep)
 	if index <= r.consent.keptIndex {
 		return c, false
 	}

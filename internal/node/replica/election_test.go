@@ -430,3 +430,19 @@ func TestTheOnlyReplicaThatCanWinGivesNoHeadStart(t *testing.T) {
 	g.machines[2].Start()
 	g.await("a leader", 900*time.Millisecond, func() bool { return g.leader() == 2 })
 }
+
+// Each keeper answers at some time after the restart, and never all at once. So the replicas recover, and elect nobody.
+func TestOfficeWhoseCandidateHasEveryVoteNamesTheKeeperThatItWaitsFor(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(time.Second)
+	cutPower(g.keepers[:3]...)
+	g.restart()
+	g.Run(4 * time.Second)
+	cutPower(g.keepers[3:6]...)
+	g.Run(5 * time.Second)
+	start(g.keepers[:3]...)
+	if g.expectStall(""); !g.says("[M2]") || !g.says("The wait ends once they answer") {
+		t.Errorf("replica 0 says %+v", g.node(0).Status())
+	}
+}

@@ -48,6 +48,7 @@ type group struct {
 	// liarHidesEntries says that a replica may be restored beside the liar. It is then ready without what only those two had.
 	liarHidesEntries bool
 	ordered          bool    // the officials have given an order to leave out a keeper
+	refusesLoss      bool    // they do not accept a loss when their order is refused for want of that
 	clockless        bool    // processes that start from now on take the time for 1970
 	errs             []error // with which processes stopped
 }
@@ -199,8 +200,8 @@ func (n *notebook) Apply(e replica.Entry, effect []byte) {
 	}
 }
 
-// expectKept checks that the bytes of an entry that has just counted have been synced by majorities of two keeper offices.
-// One is enough only after an order, or if there are no more than two.
+// expectKept checks that the bytes of an entry that has just counted have been synced by majorities of two keeper offices, or three of six.
+// Fewer are enough only after an order, or if there is just one.
 func (g *group) expectKept(sealed []byte, readErr error) {
 	if readErr != nil || g.hasLiar { // a storm may have struck just this read
 		return
@@ -212,7 +213,7 @@ func (g *group) expectKept(sealed []byte, readErr error) {
 			majorities++
 		}
 	}
-	if majorities == 0 || majorities == 1 && len(offices) > 2 && !g.ordered {
+	if majorities == 0 || majorities < min(len(offices), max(2, len(offices)/2)) && !g.ordered {
 		g.t.Fatalf("entry %d has counted, and only %d keeper offices have a majority with its bytes", len(g.committed), majorities)
 	}
 }

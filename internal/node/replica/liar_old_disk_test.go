@@ -44,34 +44,59 @@ func (l *forger) saveWithAll(prev chain.Head, near []*world.Machine) {
 
 // An office that lacks a replica saves an entry at its parent and one more of four keepers. The liar has only left that replica out.
 func TestLiarForksNothingBetweenTheHalvesOfFourKeepers(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
 	l := newForger(t, 1, fourKeeperOffices)
 	l.saveWithAll(l.hideAnEntry(l.keepers[6:]), l.keepers[:6])
 }
 
-// This is that run without a liar, and without the first entry. So a rule that stops the fork stops this office too.
-func TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts(t *testing.T) {
+// This is that run without a liar, and without the first entry. So the rule that stops the fork stops this office too.
+func TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent(t *testing.T) {
 	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
 	g.Run(time.Second)
 	cutPower(slices.Concat(g.keepers[6:], g.machines[2:])...)
 	g.machines[2].Start()
 	g.Run(200 * time.Millisecond)
-	g.commit("in its place")
+	g.propose(0, "in its place")
+	g.expectStall("referendum leave-out", 0)
+	g.leaveOutAll(g.keepers[6:], g.machines...)
+	g.expectService(time.Second)
 }
 
-// Four cases of [TestLyingLeaderForksNothing] demand that the first entry counts, although no keeper has it. To replica 2
-// and the keepers, the rest is a restart while a peer is down. So no rule passes this test together with those.
-func TestLiarForksNothingThatNoneOfFourKeepersHas(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"saved\"")
-	l := newForger(t, 1, fourKeeperOffices)
-	rewind, base := backUp(l.machines[2]), l.turn()
-	l.saveLightly(base)
+// The liar tells replica 1 that an entry counts which no keeper has. To replica 2 and the keepers, the rest is a restart while a peer is down.
+func TestLiarForksNothingThatNoKeeperHas(t *testing.T) {
+	for _, f := range withTwoToFourKeepers {
+		l := newForger(t, 1, f)
+		rewind, base := backUp(l.machines[2]), l.turn()
+		l.saveAt(base, nil)
+		l.liarHidesEntries = true
+		l.machines[1].Isolate()
+		rewind()
+		l.Run(2 * time.Second)
+		if l.press(l.write(l.usurp(base, l.keepers, 2), "in its place"), 2, l.keepers); l.isCommitted("saved") {
+			t.Errorf("with %d keepers, an entry has counted that none of them has", len(l.keepers)/3)
+		}
+	}
+}
+
+// The liar gives each of two keepers its own entry, and a follower is restored in between.
+func TestLiarForksNothingBetweenTwoKeepers(t *testing.T) {
+	l := newForger(t, 1, twoKeeperOffices)
 	l.liarHidesEntries = true
-	l.machines[1].Isolate()
-	rewind()
-	l.Run(2 * time.Second)
-	l.press(l.write(l.usurp(base, l.keepers, 2), "in its place"), 2, l.keepers)
+	l.sever(l.machines[1:], l.keepers)
+	for restored, keepers := range [][]*world.Machine{l.keepers[:3], l.keepers[3:]} {
+		base := l.heads[slices.IndexFunc(l.heads, func(h chain.Head) bool { return string(l.links[h].data) == "a" })]
+		l.turn()
+		rewinds := []func(){backUp(l.machines[1]), backUp(l.machines[2])}
+		next := l.write(base, fmt.Sprint("entry ", restored))
+		l.show(next, 1, 2)
+		l.press(next, 1+restored, keepers)
+		rewinds[0]()
+		rewinds[1]()
+		l.Run(time.Second)
+	}
+	if len(l.committed) > founding+1 {
+		t.Error("an entry has counted at one of two keepers")
+	}
 }
 
 // The liar goes on with the near keepers as if the officials had given up the others.
@@ -126,6 +151,8 @@ func (l *forger) followWithWaivers(d time.Duration) {
 func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
+	cutPower(g.keepers[6:]...)
+	g.keepBusy(5 * time.Second)
 	cutPower(g.keepers[3:]...)
 	g.propose(0, "b")
 	if done, err := g.order(g.keepers[3], g.machines[0]); done || err != nil {
@@ -138,13 +165,18 @@ func TestOrderMustReachTheLeaderAndOnePeer(t *testing.T) {
 
 // The officials' command has ended by the time that a waiver gets through.
 func TestLostWaiverStallsNoOrder(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
 	cutPower(g.keepers[3:]...)
 	g.propose(0, "b")
 	g.Drop = isWaiver
-	if done, err := g.order(g.keepers[3], g.machines...); done || err != nil {
-		t.Fatalf("the order has had an effect without a waiver; error: %v", err)
+	g.Run(5 * time.Second)
+	g.ordered = true
+	for i, m := range g.machines {
+		m.Turn(func() { _, _ = g.node(i).LeaveOut(g.keepers[3].ID.Office, g.node(i).Occasion(), false) })
+	}
+	if g.Run(timing.Heartbeat); g.isCommitted("b") {
+		t.Fatal("the order has had an effect without a waiver")
 	}
 	g.Drop = nil
 	g.await("the commit", 2*time.Second, func() bool { return g.isCommitted("b") })
@@ -154,21 +186,21 @@ const kindWaiver = 14
 
 func isWaiver(e world.Event) bool { return e.Message == host.KindReplica && e.Body[1] == kindWaiver }
 
-// Either half of the four that are left would let a liar fork the log, so only the half with the parent will do.
-func TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder(t *testing.T) {
-	for _, hasParent := range []bool{true, false} {
+// Either half of the four that are left may be the office's own operator's.
+func TestHalfOfFourKeepersThatAreLeftOfSixNeedsOrders(t *testing.T) {
+	for _, first := range []int{6, 12} {
 		g := newGroupIn(t, 1, sixKeepers)
 		g.commit("a")
 		cutPower(g.keepers[:6]...)
-		if g.keepBusy(5 * time.Second); hasParent {
-			cutPower(g.keepers[6:12]...)
-			g.expectService(0)
-			continue
-		}
-		cutPower(g.keepers[12:]...)
+		g.keepBusy(5 * time.Second)
+		gone := g.keepers[first:][:6]
+		cutPower(gone...)
 		g.propose(0, "b")
 		g.expectStall("referendum leave-out", 0)
-		g.leaveOut(g.keepers[12], g.machines...)
+		if done, err := g.order(gone[0], g.machines...); done || err != nil || g.isCommitted("b") {
+			t.Fatalf("an order has excused a keeper that it does not name; error: %v", err)
+		}
+		g.leaveOut(gone[3], g.machines...)
 		g.expectService(time.Second)
 	}
 }
@@ -185,14 +217,14 @@ func TestLiarForksNothingUnderAnOrderForAnotherKeeper(t *testing.T) {
 	l.liarHidesEntries = true
 	rewind()
 	l.Run(200 * time.Millisecond)
-	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion()) })
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion(), false) })
 	l.Run(answerTime)
 	l.saveWithAll(base, nil)
 }
 
 // orderAtReplica1 gives that follower the order to leave out a machine's office, and time to find out who else is silent.
 func (l *forger) orderAtReplica1(keeper *world.Machine) {
-	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(keeper.ID.Office, l.node(1).Occasion()) })
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(keeper.ID.Office, l.node(1).Occasion(), false) })
 	l.idle(2 * timing.LeaveOutOffice)
 }
 
@@ -240,6 +272,7 @@ func TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp(t *testing.T) {
 	l.liarHidesEntries = true
 	cutPower(l.keepers[3:]...)
 	rewind, base := backUp(l.machines[2]), l.turn()
+	l.orderAtReplica1(l.keepers[3])
 	l.orderAtReplica1(l.keepers[6])
 	saved := l.write(base, "by order")
 	l.show(saved, 2)
@@ -253,13 +286,12 @@ func TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp(t *testing.T) {
 
 // The order names one of the two keepers that have the first entry. The other runs, and has only just lost its link to that follower.
 func TestLiarForksNothingThatABrieflySilentKeeperHas(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
 	l := newForger(t, 1, federations[3])
 	l.sever(l.machines[2:], l.keepers)
 	end := l.hideAnEntry(l.keepers[3:])
 	start(l.keepers[3:6]...)
 	l.sever(l.machines[1:2], l.keepers[3:6])
-	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion()) })
+	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion(), false) })
 	l.idle(timing.PeerDoubt + timing.Heartbeat)
 	l.saveWithAll(end, l.keepers[:3])
 }
@@ -319,7 +351,7 @@ func TestOfficeGoesOnAfterALiarHasSplitTwoKeepers(t *testing.T) {
 
 // TestStormWithALiarBesideOldDisks puts either follower back at any time. The group checks that no two replicas apply different entries.
 func TestStormWithALiarBesideOldDisks(t *testing.T) {
-	seeds.Each(t, lieBesideOldDisks(newFederation(1, 3), federations[3], sixKeepers))
+	seeds.Each(t, lieBesideOldDisks(newFederation(1, 3), twoKeeperOffices, federations[3], fourKeeperOffices, sixKeepers))
 }
 
 func lieBesideOldDisks(federations ...*federationtest.Federation) func(*testing.T, uint64) {
@@ -345,9 +377,9 @@ func lieBesideOldDisks(federations ...*federationtest.Federation) func(*testing.
 // TestStormWithALiarUnderAnOrder has replica 1 hold an order for one keeper, which may be at work all the same. The liar writes no list, since
 // a list could leave so few keepers that the named one makes a proof by itself.
 func TestStormWithALiarUnderAnOrder(t *testing.T) {
-	federations := []*federationtest.Federation{federations[3], sixKeepers}
+	federations := []*federationtest.Federation{federations[3], fourKeeperOffices, sixKeepers}
 	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
-		l := newForger(t, seed, federations[seed%2])
+		l := newForger(t, seed, federations[seed%3])
 		l.liarHidesEntries, l.writesNoList = true, true
 		l.turn()
 		l.sever(l.machines[2:], l.keepers)
@@ -366,9 +398,9 @@ func TestStormWithALiarUnderAnOrder(t *testing.T) {
 
 // TestStormWithALiarThatThenFollows has the liar leave its peers with another chain, and help them to elect each other.
 func TestStormWithALiarThatThenFollows(t *testing.T) {
-	federations := []*federationtest.Federation{newFederation(1, 3), federations[3], sixKeepers}
+	federations := []*federationtest.Federation{newFederation(1, 3), twoKeeperOffices, federations[3], fourKeeperOffices, sixKeepers}
 	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
-		l := newForger(t, seed, federations[seed%3])
+		l := newForger(t, seed, federations[seed%5])
 		l.liarHidesEntries = true
 		l.turn()
 		mend := l.sever(l.machines[1:], l.keepers)

@@ -42,7 +42,6 @@ func TestNoEntryRestsOnAKeeperOfficeThatAStartSkips(t *testing.T) {
 	g.expectRebuild(10 * time.Second)
 }
 
-// With four keepers the followers check no reports on the light path, so only the leader sees to that.
 func TestNoEntryRestsOnAKeeperOfficeOfFourThatAStartSkips(t *testing.T) {
 	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
@@ -105,9 +104,7 @@ func TestStartWaitsForADarkKeeperThoughTheOthersRanOn(t *testing.T) {
 			g.Run(15 * time.Second)
 			dark, others := g.keepers[:3], g.keepers[3:]
 			restore, mend := backUp(g.machines...), g.sever(g.machines, others)
-			for office := range slices.Chunk(others[3:], 3) { // one is left out without an order
-				_, _ = g.order(office[0], g.machines...)
-			}
+			g.leaveOutAll(others, g.machines...)
 			g.commit("saved")
 			cutPower(slices.Concat(g.machines, dark)...)
 			restore()
@@ -162,19 +159,18 @@ func TestPowerCutBesideADeadKeeperLooksLikeARestoreToBeforeAnOrder(t *testing.T)
 	g.expectRebuild(10 * time.Second)
 }
 
-// A lastCopy is a way in which an office may save an entry at so few keepers that a later start hears just one of those.
+// A lastCopy is a way in which an office may save an entry by order, and a later start hears just one of the keepers that have it.
 type lastCopy struct {
 	name        string
 	keepers     int
 	cutOff      []int // the keeper offices that get nothing
-	byOrder     bool
 	last        int   // the one that has the entry, and is heard at the start
 	darkAtStart []int // the others that have it
 }
 
 var lastCopies = []lastCopy{
-	{name: "one of two keepers is silent", keepers: 2, cutOff: []int{1}, last: 0},
-	{name: "an order for three of six", keepers: 6, cutOff: []int{3, 4, 5}, byOrder: true, last: 2, darkAtStart: []int{0, 1}},
+	{name: "an order for one of two", keepers: 2, cutOff: []int{1}, last: 0},
+	{name: "an order for three of six", keepers: 6, cutOff: []int{3, 4, 5}, last: 2, darkAtStart: []int{0, 1}},
 }
 
 func (g *group) keepersIn(offices ...int) (machines []*world.Machine) {
@@ -200,9 +196,7 @@ func (c lastCopy) play(t *testing.T, saves bool) (_ *group, restoreOffice, resto
 	restoreOffice, restoreKeeper = backUpForLater(g.machines), backUpForLater(g.keepersIn(c.last))
 	mend := g.sever(g.machines, g.keepersIn(c.cutOff...))
 	if saves {
-		if g.propose(0, "b"); c.byOrder {
-			g.leaveOut(g.keepersIn(c.cutOff...)[0], g.machines...)
-		}
+		g.leaveOutAll(g.keepersIn(c.cutOff...), g.machines...)
 		g.commit("saved")
 	}
 	for _, m := range slices.Concat(g.machines, g.keepers) {
@@ -216,21 +210,30 @@ func (c lastCopy) answering(g *group) []*world.Machine {
 	return slices.Concat(g.machines, g.keepersIn(c.last), g.keepersIn(c.cutOff...))
 }
 
-// The office must start after the power cut, so it starts after the restore too.
+// The office must start after a power cut if all its keepers answer. So it starts after this restore too, which is the price of the order.
 func TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper(t *testing.T) {
-	for _, c := range lastCopies {
-		t.Run(c.name, func(t *testing.T) {
-			g, _, _ := c.play(t, false)
-			restored, restoreOffice, restoreKeeper := c.play(t, true)
-			restoreOffice()
-			restoreKeeper()
-			if !reflect.DeepEqual(imagesOf(c.answering(g)), imagesOf(c.answering(restored))) {
-				t.Error("the disks differ")
-			}
-			start(c.answering(g)...)
-			g.expectRebuild(10 * time.Second)
-		})
+	c := lastCopies[0]
+	g, _, _ := c.play(t, false)
+	restored, restoreOffice, restoreKeeper := c.play(t, true)
+	restoreOffice()
+	restoreKeeper()
+	if !reflect.DeepEqual(imagesOf(c.answering(g)), imagesOf(c.answering(restored))) {
+		t.Error("the disks differ")
 	}
+	start(c.answering(g)...)
+	g.expectRebuild(10 * time.Second)
+}
+
+// The two keepers that still have the entry are dark, and the other four know nothing of it.
+func TestStartSkipsNotAllKeepersThatAnOrderHasLeftWithAnEntry(t *testing.T) {
+	c := lastCopies[1]
+	g, restoreOffice, restoreKeeper := c.play(t, true)
+	restoreOffice()
+	restoreKeeper()
+	start(c.answering(g)...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	start(g.keepersIn(c.darkAtStart...)...)
+	g.expectRebuild(10 * time.Second)
 }
 
 // The group checks that no replica is ready without the entry.

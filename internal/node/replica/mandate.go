@@ -33,7 +33,7 @@ func (r *Replica) takeVote(from int, m *pb.Message) bool {
 func (r *Replica) makeMandate() []byte {
 	t, log := &r.consent, r.log.view()
 	reporters := r.panel.those(func(s *panelist) bool { return s.report.Term == t.term })
-	m := keeping.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Waiver: keeping.Waiver{Offices: r.waived()}}
+	m := keeping.Mandate{Leader: r.id.Replica, Votes: t.signedVotes, Waiver: keeping.Waiver{Offices: r.waived()}, AcceptsLoss: r.owesLossMark}
 	needed, ok := r.fewestReports(reporters, func(keepers smallset.Set) bool {
 		m.Reports = r.reportsOf(keepers)
 		return r.judge().Suffices(m, log, t.term)

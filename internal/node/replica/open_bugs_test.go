@@ -75,7 +75,6 @@ func TestLyingLeaderForksNothingBesideAnOldDisk(t *testing.T) {
 
 // Two of four keepers do hold the entry. The restored follower copies a longer log from the liar, which the other two back.
 func TestLyingLeaderForksNothingThroughARecovery(t *testing.T) {
-	known.Bug(t, "liar-beside-an-old-disk", "which was \"x\"")
 	l := newForger(t, 1, fourKeeperOffices)
 	rewind, base := backUp(l.machines[2]), l.turn()
 	l.propose(0, "y")

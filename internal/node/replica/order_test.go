@@ -31,7 +31,10 @@ func (g *group) orderFor(occasions map[*world.Machine]uint64, keeper *world.Mach
 			m.Turn(func() {
 				n := m.Program().(*notebook)
 				occasions[m] = cmp.Or(occasions[m], n.Occasion())
-				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m])
+				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m], false)
+				if errors.Is(refusal, replica.ErrMayLoseEntries) && !g.refusesLoss {
+					isOut, refusal = n.LeaveOut(keeper.ID.Office, occasions[m], true)
+				}
 				done, err = done || isOut, errors.Join(err, refusal)
 			})
 		}
@@ -46,6 +49,23 @@ func (g *group) leaveOut(keeper *world.Machine, replicas ...*world.Machine) {
 	}
 }
 
+// leaveOutAll gives an order for each office of some keepers, one after another. The last must be carried out.
+func (g *group) leaveOutAll(keepers []*world.Machine, replicas ...*world.Machine) {
+	g.t.Helper()
+	offices := slices.Collect(slices.Chunk(keepers, len(g.machines)))
+	for _, office := range offices[:len(offices)-1] {
+		_, _ = g.order(office[0], replicas...)
+	}
+	g.leaveOut(offices[len(offices)-1][0], replicas...)
+}
+
+// loseForGood cuts the power of some keeper offices, and has the officials leave them out.
+func (g *group) loseForGood(keepers []*world.Machine) {
+	g.t.Helper()
+	cutPower(keepers...)
+	g.leaveOutAll(keepers, g.machines...)
+}
+
 func (g *group) restart() {
 	cutPower(g.machines...)
 	start(g.machines...)
@@ -54,10 +74,7 @@ func (g *group) restart() {
 func TestOrderLeavesOutAllKeepersButOne(t *testing.T) {
 	g := newGroupIn(t, 1, fourKeeperOffices)
 	g.commit("a")
-	cutPower(g.keepers[:9]...)
-	for _, gone := range []int{0, 3, 6} {
-		g.leaveOut(g.keepers[gone], g.machines[0])
-	}
+	g.loseForGood(g.keepers[:9])
 	g.restart()
 	g.expectRebuild(2 * time.Second)
 	cutPower(g.keepers[9:]...)
@@ -140,8 +157,7 @@ func TestMistakenOrderLosesNothingThatTheKeeperIsThereToName(t *testing.T) {
 func TestKeeperThatWasLeftOutByOrderIsTakenBack(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")
-	cutPower(g.keepers[:6]...)
-	g.leaveOut(g.keepers[3], g.machines...)
+	g.loseForGood(g.keepers[:6])
 	start(g.keepers...)
 	g.keepBusy(3 * time.Second)
 	cutPower(g.keepers[6:]...)
@@ -239,12 +255,13 @@ func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
 		g := newGroupIn(t, 1, twoKeeperOffices)
 		g.commit("a")
 		for round := range 2 {
-			g.Run(15 * time.Second)
+			g.Run(time.Minute)
 			skipped, other := g.keepers[3*round:][:3], g.keepers[3*(1-round):][:3]
 			if c.clockless { // one keeper then knows of both orders
 				skipped, other = g.keepers[:3], g.keepers[3:]
 			}
 			kept, leaders, mend := len(g.committed), maps.Clone(g.leaders), g.sever(g.machines, other)
+			g.leaveOut(other[0], g.machines...)
 			for range 6 {
 				leader := g.machines[g.awaitLeader()]
 				leader.Kill()
@@ -304,7 +321,7 @@ func TestOrderLetsAKeeperThatIsBackStandInForAnother(t *testing.T) {
 func TestOfficeThatCannotStartTakesNoOrderForItsLastKeeper(t *testing.T) {
 	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.keepers[:3]...)
+	g.loseForGood(g.keepers[:3])
 	g.commit("saved")
 	cutPower(g.keepers...)
 	wipe(g.machines...)
@@ -444,7 +461,7 @@ func TestOrdersGiveUpOnlyWhomTheyName(t *testing.T) {
 func newGroupWithOneKeeperLeft(t *testing.T) *group {
 	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.keepers[:3]...)
+	g.loseForGood(g.keepers[:3])
 	g.keepBusy(5 * time.Second)
 	return g
 }
@@ -504,10 +521,7 @@ func TestRebuiltOfficeStartsFromALeftOutKeeperOnceItsEmptyLastOneIsGivenUp(t *te
 			g := newGroupIn(t, 1, c.federation)
 			g.commit("a")
 			first, others, last := g.keepers[:3], g.keepers[:len(g.keepers)-3], g.keepers[len(g.keepers)-3:]
-			cutPower(others...)
-			for office := range slices.Chunk(others, 3) {
-				g.leaveOut(office[0], g.machines...)
-			}
+			g.loseForGood(others)
 			g.commit("saved")
 			cutPower(last...)
 			start(first...)

@@ -402,6 +402,9 @@ func TestReplacementLeadsOnlyOnceTheOldLeaderCanWriteNowhere(t *testing.T) {
 			g.Run(20 * time.Second)
 			g.sever(fresh, g.keepers[ofTheNew:])
 			g.Run(20 * time.Second)
+			if c.keepers == 2 { // the old leader goes on with its one keeper
+				g.leaveOut(g.keepers[0], old...)
+			}
 			g.commit("of the old") // the group checks that the new ones have not used its index
 			if len(g.leaders) > 1 {
 				t.Errorf("the leaders by term were %v", g.leaders)

@@ -47,8 +47,11 @@ func (r *Replica) orderAdvice() string {
 		return ". No keeper answers, so check this office's own network first"
 	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
 		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
+	case r.wouldGoOnAfterOrders() && r.needsAcceptedLoss():
+		return ". This office has lost data, and those keepers may have the only copies of its last ballots, so have them started. " +
+			"Only if their disks are gone for good, see \"referendum leave-out --accept-loss\""
 	case r.wouldGoOnAfterOrders():
-		return ". If such an office's copy is gone for good, see \"referendum leave-out\""
+		return ". The wait ends once they answer. If one will not be back in time, see \"referendum leave-out\", which each such office needs"
 	case r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
 		return ". No order helps while every keeper office lacks a replica or is left out. Have one that is not left out start all its replicas: empty disks will do"
 	default:

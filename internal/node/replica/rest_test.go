@@ -103,7 +103,7 @@ func TestRestTrustsNoOfficeThatAnyDiskLeavesOut(t *testing.T) { eachHalf(t, rest
 
 func restWithAListOnOneDisk(_ *testing.T, g *group, near, far []*world.Machine) {
 	g.settle()
-	cutPower(far...)
+	g.loseForGood(far)
 	g.keepBusy(5 * time.Second)
 	g.machines[1].Stop()
 	g.machines[2].Stop()

@@ -29,7 +29,7 @@ func restoreToBeforeAReturn(t *testing.T, keepers int, how string) {
 	n := len(g.keepers)
 	first, others, last := g.keepers[:3], g.keepers[3:n-3], g.keepers[n-3:]
 	g.commit("a")
-	cutPower(first...)
+	g.loseForGood(first)
 	g.keepBusy(5 * time.Second)
 	g.Run(15 * time.Second)
 	strike, restoreKeeper := losses[how](g, g.machines), backUp(last...)
@@ -58,7 +58,7 @@ func restoreToBeforeAReturn(t *testing.T, keepers int, how string) {
 func TestStartSkipsALeftOutKeeperOnTheWordOfOneThatWasAssured(t *testing.T) {
 	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.keepers[:3]...)
+	g.loseForGood(g.keepers[:3])
 	g.keepBusy(5 * time.Second)
 	for _, m := range g.keepers[3:] {
 		m.Kill()
@@ -78,6 +78,8 @@ func TestKeeperIsAssuredByTheTimeThatItIsReady(t *testing.T) {
 		for _, m := range offices[1] {
 			m.Kill()
 		}
+		g.leaveOut(offices[1][0], g.machines...)
+		last.leaveOut(offices[1][0], last.machines...)
 		g.Run(time.Minute)
 		for _, m := range last.machines {
 			m.Kill()
@@ -95,7 +97,7 @@ func TestRestoredKeeperIsNotAssuredBeforeItIsRefilled(t *testing.T) {
 	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
 	first, last := g.keepers[:3], g.keepers[3:]
-	cutPower(first...)
+	g.loseForGood(first)
 	g.keepBusy(5 * time.Second)
 	restore, restoreKeeper := backUp(g.machines...), backUp(last...)
 	g.commit(largeEntry)
@@ -143,7 +145,9 @@ func TestKeeperThatHasLaggedCountsWhenAnotherFails(t *testing.T) {
 		}
 		g.keepBusy(15 * time.Second)
 		cutPower(g.keepers[3:6]...)
-		g.Drop = nil
+		if g.Drop = nil; len(g.keepers) == 6 {
+			g.leaveOut(g.keepers[3], g.machines...)
+		}
 		g.expectService(time.Second)
 	}
 }

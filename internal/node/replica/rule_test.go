@@ -512,18 +512,21 @@ func TestEntryDoesNotCountOnAKeeperOfficeThatARestartDoesWithout(t *testing.T) {
 	}
 }
 
-// One of two keeper offices is all that is left, and the leader's uplink fails.
-func TestWholeOfficeNeedsOneOfTwoKeeperOfficesAndAMajorityBoth(t *testing.T) {
+// One of two keeper offices is gone, and so is a replica. Once the order is carried out, the leader's uplink fails.
+func TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice(t *testing.T) {
 	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
-	cutPower(g.keepers[:3]...)
+	cutPower(slices.Concat(g.keepers[:3], g.machines[2:])...)
+	g.propose(0, "b")
+	if done, err := g.order(g.keepers[0], g.machines[:2]...); done || err != nil {
+		t.Fatalf("the order has had an effect; error: %v", err)
+	}
+	g.expectStall("stalled: a replica is missing", 0)
+	start(g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
 	g.sever(g.machines[:1], g.keepers)
 	g.keepBusy(5 * time.Second)
-	g.commit("b")
-	g.machines[g.awaitLeader()].Kill()
-	g.expectStall("stalled: a replica is missing", 3-g.leaders[g.committed[len(g.committed)-1].Term])
-	start(g.machines...)
-	g.expectService(5 * time.Second)
+	g.expectService(0)
 }
 
 func TestLeaderThatLacksAFollowerHandsOverToOneThatReachesTwoOffices(t *testing.T) {

@@ -45,27 +45,27 @@ func TestOfficeGoesOnAtOnceWithoutTwoKeepersAndAReplicaOfEveryOtherOffice(t *tes
 	}
 }
 
-// Two keepers and a replica of a third fail at the moment at which the office loses its disks.
-func TestOfficeStartsFromAnyDisksWithoutTwoKeepers(t *testing.T) {
+// A keeper and a replica of two more fail at the moment at which the office loses its disks.
+func TestOfficeStartsFromAnyDisksWithoutOneKeeper(t *testing.T) {
 	for how, prepare := range losses {
 		t.Run(how, func(t *testing.T) {
 			g, keepers := newGroupOfSix(t, 1)
 			strike := prepare(g, g.machines)
 			g.commit("saved")
-			cutPower(slices.Concat(keepers[0], keepers[1], keepers[2][:1])...)
+			cutPower(slices.Concat(keepers[0], keepers[1][:1], keepers[2][:1])...)
 			strike()
 			g.expectRebuild(3 * time.Second)
 		})
 	}
 }
 
-// Every office has lacked a replica for a while. Two keepers then fail at the moment at which the office restarts.
-func TestOfficeRestartsWithoutTwoKeepersAndTheReplicasThatItHasLeftOut(t *testing.T) {
+// Every office has lacked a replica for a while. A keeper then fails at the moment at which the office restarts.
+func TestOfficeRestartsWithoutOneKeeperAndTheReplicasThatItHasLeftOut(t *testing.T) {
 	for seed := range uint64(12) {
 		g, keepers := newGroupOfSix(t, seed)
 		cutPower(append(g.oneOfEach(keepers), g.machines[2])...)
 		g.keepBusy(4 * time.Second)
-		cutPower(slices.Concat(keepers[0], keepers[1], g.machines)...)
+		cutPower(slices.Concat(keepers[0], g.machines)...)
 		start(g.machines[:2]...)
 		g.expectService(3 * time.Second)
 	}
@@ -80,9 +80,9 @@ func TestNothingCountsAtThreeOfSixKeepers(t *testing.T) {
 	g.await("the commit", time.Second, func() bool { return g.isCommitted("b") })
 }
 
-func TestStartHearsFourOfSixKeepers(t *testing.T) {
+func TestStartHearsFiveOfSixKeepers(t *testing.T) {
 	g, keepers := newGroupOfSix(t, 1)
-	cutPower(slices.Concat(keepers[:3]...)...)
+	cutPower(slices.Concat(keepers[:2]...)...)
 	g.restart()
 	g.expectStall(awaitsReading, 0, 1, 2)
 	start(keepers[0][1:]...)
@@ -111,7 +111,7 @@ func TestRestoreToBeforeAnOrderLosesNothing(t *testing.T) {
 	g.Run(15 * time.Second)
 	restore, mend := backUp(g.machines...), g.sever(g.machines, slices.Concat(keepers[3:]...))
 	g.propose(0, "b")
-	g.leaveOut(keepers[3][0], g.machines...)
+	g.leaveOutAll(slices.Concat(keepers[3:]...), g.machines...)
 	g.commit("saved")
 	cutPower(slices.Concat(g.machines, keepers[0], keepers[1])...)
 	mend()
@@ -146,10 +146,10 @@ func TestSlowReplicaInEveryKeeperDelaysNoEntry(t *testing.T) {
 	}
 }
 
-func TestFederationComesBackFromABlackoutWithoutTwoKeepers(t *testing.T) {
+func TestFederationComesBackFromABlackoutWithoutOneKeeper(t *testing.T) {
 	g, keepers := newGroupOfSix(t, 1)
 	cutPower(slices.Concat(g.machines, g.keepers)...)
-	start(slices.Concat(g.machines, keepers[2][1:], slices.Concat(keepers[3:]...))...)
+	start(slices.Concat(g.machines, keepers[1][1:], keepers[2][1:], slices.Concat(keepers[3:]...))...)
 	g.expectRebuild(3 * time.Second)
 }
 
@@ -167,15 +167,18 @@ func TestOfficeAndAKeeperLoseTheirDisksTogether(t *testing.T) {
 				mend()
 				strikeKeeper()
 				strike()
+				if g.Run(5 * time.Second); theirs != "restored" { // an empty keeper is as good as a second dark one
+					start(keepers[1]...)
+				}
 				g.expectRebuild(5 * time.Second)
 			})
 		}
 	}
 }
 
-func TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft(t *testing.T) {
+func TestKeepersThatDieOneAfterAnotherStopNothingUntilThreeAreLeft(t *testing.T) {
 	g, keepers := newGroupOfSix(t, 1)
-	for dead, keeper := range keepers[:4] {
+	for dead, keeper := range keepers[:3] {
 		cutPower(keeper...)
 		before := len(g.committed)
 		if g.keepBusy(5 * time.Second); len(g.committed) < before+50 || len(g.node(g.leader()).LeftOut()) != dead+1 {
@@ -184,7 +187,7 @@ func TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft(t *testing.T) {
 		wipe(g.machines...)
 		g.expectRebuild(3 * time.Second)
 	}
-	cutPower(keepers[4]...)
+	cutPower(keepers[3]...)
 	g.propose(g.leader(), "b")
 	g.expectStall("referendum leave-out", g.leader())
 
@@ -194,8 +197,10 @@ func TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft(t *testing.T) {
 	}
 }
 
-func TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether(t *testing.T) {
-	g, keepers := newGroupOfSix(t, 1)
+func TestOneOrderGoesOnWithoutThreeKeepersThatDieTogetherIfTheParentIsLeft(t *testing.T) {
+	g := newGroupIn(t, 1, sixKeepers)
+	g.commit("a")
+	keepers := slices.Collect(slices.Chunk(g.keepers, 3))
 	cutPower(slices.Concat(keepers[:3]...)...)
 	g.propose(0, "b")
 	g.expectStall("referendum leave-out", 0)

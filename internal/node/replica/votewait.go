@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -56,7 +57,7 @@ func (r *Replica) awaitsLastVotes() bool {
 			return false
 		}
 	}
-	return true
+	return slices.Contains(r.consent.votes, nil)
 }
 
 // awaitedDisks returns the replicas that are syncing, unless this one can make a majority without them.

@@ -22,23 +22,19 @@ type waivers struct {
 	got      keeping.Waiver
 }
 
-// givenUp returns the keeper offices that the orders give up, until the log leaves out those that they name.
-// Beside the named ones those are the silent ones, which a leader leaves out in the same list. A follower calls
-// them only once it has the order, when its leader has long been waiting. So it does not wait as long again.
+// givenUp returns the keeper offices that the orders name, until the log leaves them all out.
 func (r *Replica) givenUp() smallset.Set {
 	if r.orders.offices&^r.log.lists.LeftOut().InBoth.Offices == 0 {
 		return 0
 	}
-	answering := r.panel.those(r.answersWithin(r.patience(timing.PeerDoubt)))
-	return r.orders.offices | r.panel.members.Offices()&^r.panel.members.MajorityOffices(answering)
+	return r.orders.offices
 }
 
 // giveWaiver ends each turn. A replica that has an order gives one for the end of its log, or for a term that has no entry yet.
-// It repeats that at each heartbeat, since a waiver may be lost, or come before its term. It then also calls the
-// silent keepers, so that it waives no further entry for one that is back.
+// It repeats that at each heartbeat, since a waiver may be lost, or come before its term.
 func (r *Replica) giveWaiver() {
 	w, offices := &r.waivers, r.givenUp()
-	if offices == 0 || !r.judge().ChecksKeepers() {
+	if offices == 0 {
 		return
 	}
 	at := r.log.end()
@@ -47,7 +43,6 @@ func (r *Replica) giveWaiver() {
 	}
 	if r.host.Now()-w.givenAt >= timing.Heartbeat {
 		w.givenAt = r.host.Now()
-		r.askKeepers()
 	} else if at == w.givenFor && offices == w.givenUp {
 		return
 	}

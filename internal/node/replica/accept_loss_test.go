@@ -1,0 +1,87 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
+)
+
+func (g *group) lossMarks() int {
+	return len(slices.DeleteFunc(slices.Clone(g.committed), func(e replica.Entry) bool { return !e.AcceptsLoss }))
+}
+
+// Only the last two of four keepers have the entry, and they are dark when the office is rebuilt.
+func rebuildWithoutTheLastCopies(t *testing.T) (_ *group, holders []*world.Machine) {
+	g := newGroupIn(t, 1, fourKeeperOffices)
+	g.refusesLoss = true
+	g.commit("a")
+	g.Run(15 * time.Second)
+	mend := g.sever(g.machines, g.keepers[:6])
+	g.commit("saved")
+	cutPower(slices.Concat(g.machines, g.keepers[6:])...)
+	mend()
+	wipe(g.machines...)
+	return g, g.keepers[6:]
+}
+
+func TestRebuiltOfficeRefusesOrdersThatCouldDropEntries(t *testing.T) {
+	g, holders := rebuildWithoutTheLastCopies(t)
+	for office := range slices.Chunk(holders, 3) { // the first comes before the office can know
+		if _, err := g.order(office[0], g.machines...); !errors.Is(err, replica.ErrMayLoseEntries) {
+			t.Errorf("an order gives %v", err)
+		}
+	}
+	g.expectStall("only copies of its last ballots", 0, 1, 2)
+	start(holders...)
+	if g.expectRebuild(3 * time.Second); g.lossMarks() > 0 {
+		t.Error("the log says that a loss was accepted")
+	}
+}
+
+// Both orders are taken while the office still waits for its keepers' first answers.
+func TestOrdersThatCameEarlyDropNoEntries(t *testing.T) {
+	g, holders := rebuildWithoutTheLastCopies(t)
+	g.ordered = true
+	for office := range slices.Chunk(holders, 3) {
+		for i, m := range g.machines {
+			m.Turn(func() {
+				if _, err := g.node(i).LeaveOut(office[0].ID.Office, g.node(i).Occasion(), false); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+	}
+	g.expectStall("--accept-loss", 0, 1, 2)
+}
+
+func TestOfficeThatAcceptsALossSaysSoInItsLogOnce(t *testing.T) {
+	g, holders := rebuildWithoutTheLastCopies(t)
+	g.refusesLoss, g.committed = false, g.committed[:len(g.committed)-1]
+	for i := range g.machines {
+		g.node(i).due = 0 // the orders let it be ready without the entry
+	}
+	g.leaveOutAll(holders, g.machines...)
+	g.expectRebuild(time.Second)
+	g.machines[g.leader()].Kill()
+	if g.expectService(5 * time.Second); g.lossMarks() != 1 {
+		t.Errorf("%d entries say that a loss was accepted", g.lossMarks())
+	}
+}
+
+// Any entry is at three of six keepers or more, so the four that answer have it.
+func TestRebuiltOfficeTakesPlainOrdersForTwoOfSixKeepers(t *testing.T) {
+	g, keepers := newGroupOfSix(t, 1)
+	g.refusesLoss = true
+	dark := slices.Concat(keepers[:2]...)
+	cutPower(dark...)
+	wipe(g.machines...)
+	g.expectStall(awaitsReading, 0, 1, 2)
+	g.leaveOutAll(dark, g.machines...)
+	if g.expectRebuild(time.Second); g.lossMarks() > 0 {
+		t.Error("the log says that a loss was accepted")
+	}
+}
