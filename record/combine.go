@@ -95,6 +95,7 @@ func Combine(m *federation.Manifest, referendum, office int, fillings []Filling,
 	s.withdrawInGaps(m, withdrawn)
 	slices.Sort(s.WithdrawnAt)
 	slices.Sort(s.InterruptedAt)
+	slices.Sort(s.LossAt)
 	var err error
 	if s.Tally, err = sumSlots(s.Slots, len(m.Referenda[referendum].Options)); err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 // A town's withdrawal and its interruptions must show in every result above it, even when the town is switched off.
 // So a parent's seal names those towns. Before manifest 7 it names only the withdrawn towns that lie in its gaps.
 
-const withdrawnAtKey, interruptedAtKey = "withdrawn-at", "interrupted-at"
+const withdrawnAtKey, interruptedAtKey, lossAtKey = "withdrawn-at", "interrupted-at", "loss-at"
 
 // NamesTowns reports whether a vote's seals name every town beneath them that was withdrawn or interrupted.
 func NamesTowns(m *federation.Manifest) bool { return m.Version >= federation.SteadyVersion }
@@ -33,6 +33,13 @@ func (s *Seal) InterruptedTowns(m *federation.Manifest) []int {
 	return s.InterruptedAt
 }
 
+// AcceptLoss notes that the town went on by an order that may have dropped saved ballots, if the manifest's seals have room for that.
+func (b *Box) AcceptLoss() {
+	if NamesTowns(b.manifest) {
+		b.seal.LossAt = []int{b.seal.Office}
+	}
+}
+
 // nameTownsOf adds the towns that a child's seal gives its parent to name.
 func (s *Seal) nameTownsOf(m *federation.Manifest, child *Seal) {
 	if s.WithdrawnAt = append(s.WithdrawnAt, child.WithdrawnAt...); !NamesTowns(m) {
@@ -42,6 +49,7 @@ func (s *Seal) nameTownsOf(m *federation.Manifest, child *Seal) {
 		s.WithdrawnAt = append(s.WithdrawnAt, child.Office)
 	}
 	s.InterruptedAt = append(s.InterruptedAt, child.InterruptedTowns(m)...)
+	s.LossAt = append(s.LossAt, child.LossAt...)
 }
 
 // withdrawInGaps adds those of some withdrawn towns that have failed, and so have no seal to say it.
@@ -97,22 +105,27 @@ func (s *Seal) appendNamedTowns(text []byte, m *federation.Manifest) []byte {
 	for _, town := range s.InterruptedAt {
 		text = fmt.Appendf(text, "%s %s\n", interruptedAtKey, m.Offices[town].ID)
 	}
+	for _, town := range s.LossAt {
+		text = fmt.Appendf(text, "%s %s\n", lossAtKey, m.Offices[town].ID)
+	}
 	return text
 }
 
 // checkNamedTowns also bounds Withdrawn, which no sum of the slots gives.
 func (s *Seal) checkNamedTowns(m *federation.Manifest) error {
-	for _, towns := range [][]int{s.WithdrawnAt, s.InterruptedAt} {
+	for _, towns := range [][]int{s.WithdrawnAt, s.InterruptedAt, s.LossAt} {
 		for i, town := range towns {
-			if !m.Offices[town].Municipal() || town == s.Office || !m.Covers(s.Office, town) || i > 0 && town <= towns[i-1] {
+			if !m.Offices[town].Municipal() || !m.Covers(s.Office, town) || i > 0 && town <= towns[i-1] {
 				return inconsistent("the towns that it names are not beneath it, each once and in order")
 			}
 		}
 	}
 	isLost, sealed := func(town int) bool { return s.lost(m, town) }, s.Electorate-s.Missing()
 	switch {
-	case slices.ContainsFunc(s.InterruptedAt, isLost), s.InterruptedAt != nil && !NamesTowns(m):
-		return inconsistent("it names a town as interrupted, of which it cannot know that")
+	case m.Offices[s.Office].Municipal() && len(s.WithdrawnAt)+len(s.InterruptedAt) > 0:
+		return inconsistent("a town names itself as withdrawn or interrupted")
+	case slices.ContainsFunc(slices.Concat(s.InterruptedAt, s.LossAt), isLost), len(s.InterruptedAt)+len(s.LossAt) > 0 && !NamesTowns(m):
+		return inconsistent("it names a town of whose interruption or loss it cannot know")
 	case s.Withdrawn < s.namedAsWithdrawn(m, func(int) bool { return true }):
 		return inconsistent("it names more voters as withdrawn than it counts")
 	case s.Withdrawn == 0:

@@ -28,6 +28,8 @@ type Seal struct {
 	Withdrawn uint64
 	// WithdrawnAt and InterruptedAt name towns beneath a parent, by ascending index; see [NamesTowns].
 	WithdrawnAt, InterruptedAt []int
+	// LossAt names the towns, here or beneath, that went on after a loss of data by an order that may have dropped saved ballots.
+	LossAt []int
 	// Closing is the hash of the closing whose sum gave the counts. Only a municipal
 	// office with encrypted ballots has one.
 	Closing merkle.Hash

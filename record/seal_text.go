@@ -159,6 +159,8 @@ func readSeal(p *textParser) *Seal {
 			s.WithdrawnAt = append(s.WithdrawnAt, p.office())
 		case interruptedAtKey:
 			s.InterruptedAt = append(s.InterruptedAt, p.office())
+		case lossAtKey:
+			s.LossAt = append(s.LossAt, p.office())
 		case "closed":
 			s.Closed = p.time().UTC()
 		case "last-voter":

@@ -56,3 +56,19 @@ func TestAnInterruptionShowsInEveryFormAboveItsTown(t *testing.T) {
 		t.Error("the page gives a bound on those who were kept out")
 	}
 }
+
+func TestAnAcceptedLossShowsInTheResultsAboveItsTown(t *testing.T) {
+	f := federationtest.New(federationtest.Tree(400, 1, 1))
+	n, town := publictest.Start(t, f), f.Office("O-0-0")
+	box, _ := recordtest.FilledBox(f, town, 0, 60)
+	box.AcceptLoss()
+	n.SealLog(box.Seal())
+	n.SealParent(f.Office("O-0"), 0)
+	n.SealParent(f.Manifest.Top, 0)
+	bodies, top := crawl(t, resultsOf(n)), "/"+f.Manifest.Referenda[0].ID+"/TOP"
+	bodies[top+".json"] = get(resultsOf(n), top+".json").Body.String()
+	for _, form := range []string{"", ".record", ".json"} {
+		wantText(t, bodies, top+form, "Officials went on after a loss of data in: "+f.Manifest.NameIn(town, 0))
+	}
+	wantText(t, bodies, top+".json", `"loss_at"`, `"beyond_doubt": false`)
+}

@@ -50,7 +50,7 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/keeping/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
 	}, {
-		"internal/node/keeping/waiver.go", "len(j.Panel) != 4", "@ && !BUG",
+		"internal/node/keeping/waiver.go", "	switch {\n	case !j.judgesEntry", "if BUG { return true }; @",
 	}, {
 		"internal/node/keeping/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
 	}}},

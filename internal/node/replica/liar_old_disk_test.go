@@ -253,15 +253,18 @@ func TestLiarForksNothingThatAKeeperInReachHas(t *testing.T) {
 	}
 }
 
-// Two keepers are away, and an order names one. The liar leaves out neither, and goes on in the same term when they are back.
-func TestWaiverLapsesOnceItsKeepersAreBack(t *testing.T) {
+// Orders name two keepers. The liar leaves out neither, and goes on in the same term when that follower has restarted, and has no orders.
+func TestWaiverHoldsForNoLaterEntry(t *testing.T) {
 	l := newForger(t, 1, federations[3])
 	l.sever(l.machines[2:], l.keepers)
 	cutPower(l.keepers[3:]...)
 	l.turn()
+	l.orderAtReplica1(l.keepers[3])
 	l.orderAtReplica1(l.keepers[6])
-	start(l.keepers[3:]...)
-	l.idle(2 * timing.Heartbeat)
+	l.machines[1].Kill()
+	start(slices.Concat(l.machines[1:2], l.keepers[3:])...)
+	l.Run(time.Second)
+	l.sever(l.machines[1:2], l.keepers)
 	l.saveWithAll(l.hideAnEntry(l.keepers[3:]), l.keepers[:3])
 }
 

@@ -154,6 +154,9 @@ func (r *Result) caveat(d record.Decision) string {
 	if len(r.InterruptedAt) > 0 {
 		sentences = append(sentences, r.l.Say("caveat.interrupted", "names", r.names(r.InterruptedAt)))
 	}
+	if len(r.LossAt) > 0 {
+		sentences = append(sentences, r.l.Say("caveat.loss", "names", r.names(r.LossAt)))
+	}
 	if r.Seal.Voided > 0 {
 		sentences = append(sentences, r.l.Say("caveat.voided", "count", r.Seal.Voided))
 	}

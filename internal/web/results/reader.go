@@ -183,6 +183,9 @@ func (r *Reader) takeSeal(result *Result, seal *record.SignedSeal) {
 	for _, town := range seal.InterruptedTowns(r.m) {
 		result.InterruptedAt = append(result.InterruptedAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, seal.Referendum)})
 	}
+	for _, town := range seal.LossAt {
+		result.LossAt = append(result.LossAt, Town{r.m.Offices[town].ID, r.m.NameIn(town, seal.Referendum)})
+	}
 }
 
 // takeSealAbove gives an office that has failed or is silent what the nearest seal above it, which may be nil, says of it.

@@ -68,6 +68,8 @@ type Result struct {
 	WithdrawnAt []string `json:"withdrawn_at,omitempty"`
 	// InterruptedAt has the towns that the seal knows to have been interrupted around the voters' deadline.
 	InterruptedAt []Town `json:"interrupted_at,omitempty"`
+	// LossAt has the towns that may have lost saved ballots, as their officials accepted.
+	LossAt []Town `json:"loss_at,omitempty"`
 	// Beneath has the office's children, or all its descendants, each before its own.
 	Beneath []Area `json:"beneath,omitempty"`
 

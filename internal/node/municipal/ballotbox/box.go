@@ -123,6 +123,9 @@ type Event struct {
 // Judge returns an entry's effect, which is empty if the entry changes nothing.
 // An entry that does not parse changes nothing, at every replica alike.
 func (b *Box) Judge(e replica.Entry) []byte {
+	if e.AcceptsLoss {
+		return head(effectLoss, shuffle.RunID{}, 0)
+	}
 	f := b.finding(e)
 	if isV1(e.Data) {
 		return b.judgeV1(e)
@@ -205,6 +208,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyOrder(r)
 	case kindLapse:
 		event = b.applyLapse(r)
+	case effectLoss:
+		event = b.applyLoss()
 	default:
 		return Event{}
 	}
@@ -214,6 +219,14 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	}
 	delete(b.trusted, run)
 	return event
+}
+
+// applyLoss marks the seal of each lane that is still open. The log has every ballot of one that it has closed.
+func (b *Box) applyLoss() Event {
+	for lane := range (b.own().Lanes() &^ b.closed).All() {
+		b.lanes[lane].AcceptLoss()
+	}
+	return Event{}
 }
 
 func mustRead(r *wire.Reader) {

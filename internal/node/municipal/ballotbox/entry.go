@@ -40,6 +40,9 @@ const (
 // effectIssued is the kind of an issued run's effect. Up to release 0.8.0 that had its entry's kind.
 const effectIssued = 37
 
+// effectLoss is that of an entry with [replica.Entry.AcceptsLoss]. No entry has this kind.
+const effectLoss = 53
+
 const headSize = 2 + len(shuffle.RunID{})
 
 // maxField bounds any part of an entry or effect.
