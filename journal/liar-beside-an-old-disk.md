@@ -1,5 +1,7 @@
 # A liar beside an old disk
 
+This is the history up to the work that followed 0.11.0. [Two copies at every size](two-copies-at-every-size.md) has since ended the forks with two and four keepers, and those under an order for another keeper. It also took out the special first term. Several tests that are named here were replaced then.
+
 ## The problem
 
 An office has three replicas. Its leader lies, and one of its followers is restored from a backup. Up to 0.10.0 the two honest replicas could then apply different entries at one position, and voters could get receipts for both.

@@ -16,8 +16,8 @@ import (
 // An office of three has two or three keepers, each of which stands for sound offices. Votes and acknowledgements
 // outlive the process that gave them. There are no twins and no liars.
 
-// A modelPanel has the offices that each sound keeper stands for, and one more. That takes whatever a sound one does
-// and forgets it, as if it were restored each time.
+// A modelPanel has the offices that each sound keeper stands for, and those of the office's own operator.
+// These take whatever a sound one does and forget it, as if they were restored each time.
 type modelPanel struct {
 	sound     []smallset.Set
 	forgetful smallset.Set
@@ -27,8 +27,8 @@ type modelPanel struct {
 var (
 	// Either sound keeper completes a note, and a reading takes both.
 	modelOfThree = modelPanel{[]smallset.Set{0b001, 0b010}, 0b100, 4}
-	// Any two sound keepers complete a note or a reading.
-	modelOfSix = modelPanel{[]smallset.Set{0b000011, 0b001100, 0b010000}, 0b100000, 3}
+	// The first sound keeper completes a note, and so do the other two together. A reading takes the first and one more.
+	modelOfSix = modelPanel{[]smallset.Set{0b000011, 0b000100, 0b001000}, 0b110000, 3}
 )
 
 func (p modelPanel) everybody() uint8 { return 1<<len(p.sound) - 1 }
@@ -117,7 +117,6 @@ func TestModel(t *testing.T) {
 	t.Run("three keepers", func(t *testing.T) {
 		searchModel(t, modelOfThree, search{without: "fences"}, search{without: "wariness"})
 	})
-	// A keeper here is one replica, so any four of six are a reading too, and no election needs a fence.
 	t.Run("six keepers", func(t *testing.T) { searchModel(t, modelOfSix) })
 }
 
