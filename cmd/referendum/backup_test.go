@@ -72,7 +72,8 @@ func TestARebuiltOfficeLeavesOutALostKeeper(t *testing.T) {
 		k.run(fmt.Sprintf("referendum serve lv/replica-%d\nreferendum serve south/replica-%[1]d\n", i))
 	}
 	k.awaitWords("referendum check --office NORTH", `NORTH/\d is not ready.*ISLE`)
-	k.expect(k.run(order), "NORTH goes on without ISLE")
+	k.expectFailure(order, "ballots that have receipts could be lost")
+	k.expect(k.run(strings.Replace(order, "ISLE", "ISLE --accept-loss", 1)), "NORTH goes on without ISLE")
 	k.run("referendum cancel " + dead + " --cause died" + northDesk + twoKeys)
 }
 

@@ -119,6 +119,31 @@ func TestOnlyTheLeaderSaysThatKeepersHoldAnEntry(t *testing.T) {
 	}
 }
 
+// Reports that are weighty and no more leave an entry to the replicas' logs, should one keeper's disk be old.
+func TestLightCertificateNeedsTheTrueAcknowledgementOfEveryReplica(t *testing.T) {
+	head := headAt(2, 7)
+	ackBy := func(signer, replica int) SignedAck {
+		ack := SignAck(fourKeepers.Signer(0, signer), head, 0)
+		ack.Replica = replica
+		return ack
+	}
+	for name, acks := range map[string][]SignedAck{"all": {ackBy(1, 1), ackBy(2, 2)}, "one": {ackBy(1, 1)}, "forged": {ackBy(1, 1), ackBy(0, 2)}} {
+		c := Certificate{Head: head, Word: SignCounted(fourKeepers.Signer(0, 0), head), Acks: acks, Reports: reportsBy("xx. ... ... xx.", 2, head)}
+		if err := judge.CheckCertificate(nineEntries, c, 0); (err == nil) != (name == "all") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestLeftOutOfficeAddsNothingToACertificate(t *testing.T) {
+	c := Certificate{Head: headAt(2, 7), Reports: reportsBy("xxx xxx xx. ...", 2, headAt(2, 7))}
+	shorter := nineEntries
+	shorter.Lists = listsOf(firstOffice, firstOffice)
+	if judge.CheckCertificate(nineEntries, c, 0) != nil || judge.CheckCertificate(shorter, c, 0) == nil {
+		t.Error("the first office must count just while it is listed")
+	}
+}
+
 // A liar has kept the true votes of term 1. A log with that mandate behind term 2 could not be loaded again.
 func TestTermsOfALogNeverGoBack(t *testing.T) {
 	for term, want := range map[uint64]bool{1: false, 3: true} {

@@ -48,7 +48,7 @@ type group struct {
 	// liarHidesEntries says that a replica may be restored beside the liar. It is then ready without what only those two had.
 	liarHidesEntries bool
 	ordered          bool    // the officials have given an order to leave out a keeper
-	refusesLoss      bool    // they do not accept a loss when their order is refused for want of that
+	refusesLoss      bool    // their orders accept no loss
 	clockless        bool    // processes that start from now on take the time for 1970
 	errs             []error // with which processes stopped
 }

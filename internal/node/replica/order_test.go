@@ -31,10 +31,7 @@ func (g *group) orderFor(occasions map[*world.Machine]uint64, keeper *world.Mach
 			m.Turn(func() {
 				n := m.Program().(*notebook)
 				occasions[m] = cmp.Or(occasions[m], n.Occasion())
-				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m], false)
-				if errors.Is(refusal, replica.ErrMayLoseEntries) && !g.refusesLoss {
-					isOut, refusal = n.LeaveOut(keeper.ID.Office, occasions[m], true)
-				}
+				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m], !g.refusesLoss)
 				done, err = done || isOut, errors.Join(err, refusal)
 			})
 		}
@@ -235,16 +232,16 @@ func TestOfficeThatCannotStartKeepsOneOrderUntilTheNextComes(t *testing.T) {
 	g.expectRebuild(time.Second)
 }
 
-// The same leader goes on, and the keeper fails again together with another.
+// The same leader goes on, and the keeper fails again.
 func TestOrderEndsOnceItsKeeperIsBack(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newGroupIn(t, 1, twoKeeperOffices)
 	g.commit("a")
 	cutPower(g.keepers[:3]...)
 	g.leaveOut(g.keepers[0], g.machines...)
 	start(g.keepers...)
 	g.keepBusy(3 * time.Second)
 	g.Run(time.Second)
-	cutPower(g.keepers[:6]...)
+	cutPower(g.keepers[:3]...)
 	g.propose(0, "b")
 	g.expectStall("referendum leave-out", 0)
 }

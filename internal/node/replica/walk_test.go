@@ -169,7 +169,5 @@ func TestOrderForOneOfFourKeepersExcusesNoOther(t *testing.T) {
 	mend()
 	_, _ = g.order(k[2][0], g.machines...)
 	start(k[0]...)
-	g.Run(5 * time.Second)
-	g.leaveOut(k[2][0], g.machines...) // the office now knows of its loss, so the first order no longer does
 	g.expectRebuild(5 * time.Second)
 }
