@@ -261,10 +261,12 @@ func TestWaiverHoldsForNoLaterEntry(t *testing.T) {
 	l.turn()
 	l.orderAtReplica1(l.keepers[3])
 	l.orderAtReplica1(l.keepers[6])
-	l.machines[1].Kill()
-	start(slices.Concat(l.machines[1:2], l.keepers[3:])...)
-	l.Run(time.Second)
 	l.sever(l.machines[1:2], l.keepers)
+	start(l.keepers[3:]...)
+	l.idle(2 * timing.Heartbeat)
+	l.machines[1].Kill()
+	l.machines[1].Start()
+	l.Run(200 * time.Millisecond)
 	l.saveWithAll(l.hideAnEntry(l.keepers[3:]), l.keepers[:3])
 }
 
