@@ -166,6 +166,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [two-copies](two-copies.md) | Two keeper offices for each entry, and a reading at every start | Current |
 | [four-of-six](four-of-six.md) | Four of six keepers, with signatures that followers check | Built twice, and lost to spare keepers. Its code is a patch beside it |
 | [liar-beside-an-old-disk](liar-beside-an-old-disk.md) | Followers check the keepers' reports for every entry, and where no rule can help | Current |
+| [two-copies-at-every-size](two-copies-at-every-size.md) | No keeper's silence lowers the demand for copies, and a start hears five of six | Current |
 | [last-keeper](last-keeper.md) | When an office is down to one keeper, and why their joint loss has no fix | Current |
 | [fewer-events](fewer-events.md) | What six keepers cost, and the notes, beats, calls and timers that were saved | Current |
 | [spare-keepers](spare-keepers.md) | Six keepers under the rule of two-copies, and who may record a count | Current |

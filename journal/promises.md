@@ -172,4 +172,11 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 
 | Test | Why it was wrong | What replaces it | Checked |
 | --- | --- | --- | --- |
+| `replica.TestOfficeGoesOnWithoutOneOfTwoKeepers`, `TestWholeOfficeNeedsOneOfTwoKeeperOfficesAndAMajorityBoth`, and a case of `keeping.TestNextList` | They demanded [one copy without an order](two-copies-at-every-size.md) | `…OnlyByOrder` and `TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice`, which demand the stall, and service after an order. The table has the case with two keepers and with three | Not yet |
+| `replica.TestStartHearsFourOfSixKeepers`, `TestOfficeStartsFromAnyDisksWithoutTwoKeepers`, `TestOfficeRestartsWithoutTwoKeepersAndTheReplicasThatItHasLeftOut`, `TestFederationComesBackFromABlackoutWithoutTwoKeepers`, `TestOfficeAndAKeeperLoseTheirDisksTogether`, the case of six in `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, and three cases of `keeping.TestWhichKeepersAreEnough` | They demanded a start without two of six keepers | The same runs without one keeper. `TestStartHearsFiveOfSixKeepers` and `TestStartSkipsNotAllKeepersThatAnOrderHasLeftWithAnEntry` demand the wait for two | Not yet |
+| `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Not yet |
+| Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Not yet |
+| `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Not yet |
+| About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Not yet |
+| The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Not yet |
 | `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Not yet |

@@ -67,7 +67,8 @@ func orderLeaveOut(t *testing.T, f *federationtest.Federation, office, gone int)
 		}
 		// A change of leader ends the occasion, and officials then sign anew.
 		if ctx.Err() != nil || slices.Equal(occasions, must.Get(client.Occasions(ctx, office))) {
-			t.Fatal(err)
+			t.Error(err)
+			return
 		}
 	}
 }

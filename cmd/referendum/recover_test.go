@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -102,12 +104,21 @@ func loseHolders(t *testing.T) *vote {
 	}
 	backup := vault.Backup{Manifest: f.Manifest, Office: f.Office("ISLE"), Roll: f.Rolls[f.Office("ISLE")], Secrets: f.Secrets[f.Office("ISLE")]}
 	v.write("isle.backup", string(must.Get(backup.Lock(officials))))
-	for _, holder := range []string{"SOUTH", "ISLE", "WEST"} {
+	holders := []string{"SOUTH", "ISLE", "WEST"}
+	for _, holder := range holders {
 		v.stop(holder, syscall.SIGKILL)
 		v.run("rm -r " + holder + "-?")
 	}
-	for _, office := range []string{"NORTH", "LV"} { // each has only one keeper left
-		orderLeaveOut(t, f, f.Office(office), f.Office("SOUTH"))
+	var ordering sync.WaitGroup
+	for _, office := range []string{"NORTH", "LV"} { // each has only one keeper left, and confirms no order before it has all
+		for _, keeper := range f.Manifest.Offices[f.Office(office)].Keepers {
+			if slices.Contains(holders, f.Manifest.Offices[keeper].ID) {
+				ordering.Go(func() { orderLeaveOut(t, f, f.Office(office), keeper) })
+			}
+		}
+	}
+	if ordering.Wait(); t.Failed() {
+		t.FailNow()
 	}
 	time.Sleep(time.Until(f.Manifest.Referenda[0].Closes))
 	v.awaitWords("referendum monitor", "NORTH.*waits for its holders SOUTH, ISLE, WEST")
