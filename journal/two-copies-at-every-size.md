@@ -65,3 +65,12 @@ A direct question would help only after an accepted loss, or after a restore of 
 - After the election the lost chain is replaced for good. The town could only stop sooner than it does now, and every start would wait for most recorders to be ready, where no order can help.
 
 So a town that has accepted a loss can still be unable to seal, if the keepers that it gave up come back with a batch that its log lacks.
+
+## A replica that restarts beside a liar
+
+A single replica that restarts hears its two peers, and waits for no keeper. If it was restored, and only the lying leader has a counted entry, it is ready without that entry. It can then give an old answer, though it can make no other entry count.
+The liars' tests allow for that with `liarHidesEntries`.
+
+[every-start-reads.patch](every-start-reads.patch) has every start wait for a reading, and takes that allowance out. All the liars' tests and storms pass with it at their default seeds. Of 323 tests of `replica`, three fail with new waits, and a marked one passes.
+It was not merged. A follower without a line to other offices could then never restart, and an office that needs its third replica to leave out a keeper would wait for that replica, which waits for the keeper.
+A smaller price may be to let such a replica vote at once, and answer only after a reading. That was not tried.

@@ -219,6 +219,9 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 	if towns := seal.InterruptedTowns(m); len(towns) > 0 {
 		fmt.Fprintf(w, "  %10d  towns were interrupted around the deadline, and how many voters gave up there is not known\n", len(towns))
 	}
+	if len(seal.LossAt) > 0 {
+		fmt.Fprintf(w, "  %10d  towns went on after a loss of data, and may lack ballots that were saved\n", len(seal.LossAt))
+	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
 	}

@@ -101,6 +101,7 @@ function resultText(m, { referendum, seal, decision, keptOut, book }) {
     seal.cutShort > 0 ? row(seal.cutShort, "offices stopped waiting while there were signs that voters were being kept out") : "",
     seal.weighed > 0 ? row(seal.nonVoters, `at most may have been kept out, which is all the non-voters in ${seal.weighed} of those offices`) : "",
     seal.interruptedAt.length > 0 ? row(seal.interruptedAt.length, "towns were interrupted around the deadline, and how many voters gave up there is not known") : "",
+    seal.lossAt.length > 0 ? row(seal.lossAt.length, "towns went on after a loss of data, and may lack ballots that were saved") : "",
     seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map(seal.electorate)), "voters are in offices recorded as failed") : "",
     paper.returned > 0 ? row(paper.received, `paper ballots were returned by ${paper.returned} of ${paper.towns} towns`) : "",

@@ -28,6 +28,7 @@ import { hex } from "./wire.js";
  * @property {number} withdrawn The electorate of the offices at which the vote was withdrawn.
  * @property {Office[]} withdrawnAt The towns beneath a parent that it names as withdrawn.
  * @property {Office[]} interruptedAt The same, as interrupted.
+ * @property {Office[]} lossAt The towns, here or beneath, whose officials have accepted a loss of saved ballots.
  * @property {Slot[]} slots
  * @property {Map<Office, Slot>} quoted The slots, and those of the areas further down.
  * @property {Office[]} gaps
@@ -116,6 +117,8 @@ export function parseSeal(m, referendum, office, statement) {
   const saved = sum(total.counts) + total.noAnswer;
   const withdrawn = m.version >= 5 && lines.peek().startsWith("withdrawn ") ? Number(lines.take(`withdrawn (?!0)(${number})`, "an electorate")[1]) : 0;
   const [withdrawnAt, interruptedAt] = ["withdrawn-at", "interrupted-at"].map((key) => takeTowns(lines, m, office, key));
+  const lossAt = m.version >= 7 ? takeTowns(lines, m, office, "loss-at") : [];
+  must(![...withdrawnAt, ...interruptedAt].includes(office), "a town names itself as withdrawn or interrupted");
   const isTown = version >= 3 && office.children.length === 0;
   const evening = isTown ? takeEvening(lines, m) : { interruptions: [] };
   const closing = isTown ? takeClosing(lines, saved) : undefined;
@@ -125,7 +128,7 @@ export function parseSeal(m, referendum, office, statement) {
   const due = referendum.rule.areas.filter((area) => area.office.path.indexOf(office) >= 2 && !gaps.some((gap) => within(area.office, gap)));
   must(idsOf(areas.map((area) => area.child)) === idsOf(due.map((area) => area.office)), "its areas are not those beneath its children and in no gap");
   const quoted = new Map([...slots, ...areas].map((slot) => [slot.child, slot]));
-  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, withdrawnAt, interruptedAt, evening, closing, slots, quoted, gaps };
+  const seal = { office, electorate, hash: hex(sha256(body)), size, root, ...total, withdrawn, withdrawnAt, interruptedAt, lossAt, evening, closing, slots, quoted, gaps };
   const voters = electorate(office) - sum(gaps.map(electorate));
   must(withdrawn >= sum(withdrawnAt.map(electorate)) && withdrawnAndSealed(seal) <= voters, "it was withdrawn for more voters than it has");
   checkTotal(seal, voters + addedOf(seal));
@@ -155,7 +158,7 @@ function takeTowns(lines, m, office, key) {
   const towns = [];
   while (lines.peek().startsWith(`${key} `)) {
     const town = m.byId.get(lines.take(`${key} (.+)`, "a town")[1]);
-    must(town && town !== office && town.children.length === 0 && within(town, office), "it names a town that is not beneath it");
+    must(town && town.children.length === 0 && within(town, office), "it names a town that is not beneath it");
     towns.push(town);
   }
   must(ascending(towns.map(({ index }) => index)), "the towns that it names are out of order");
@@ -178,6 +181,7 @@ export function checkNamedTowns(m, { opens }, seal, children) {
   const sorted = (/** @type {Office[]} */ towns) => idsOf(towns.sort((a, b) => a.index - b.index));
   must(seal.withdrawn === sum(children.map((child) => child.withdrawn)) + sum(failed.map(seal.electorate)), "its withdrawn voters are not its children's");
   must(idsOf(seal.withdrawnAt) === sorted([...withdrawn, ...failed]) && idsOf(seal.interruptedAt) === sorted(interrupted), "the towns that it names are not its children's");
+  must(idsOf(seal.lossAt) === sorted(children.flatMap(({ lossAt }) => lossAt)), "the towns that have accepted a loss are not its children's");
 }
 
 /** @param {Office[]} offices */
