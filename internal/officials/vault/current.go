@@ -84,6 +84,9 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 			return h, fmt.Errorf("a return of %s has come since the archive's last certificate: once the officials of %s have run `referendum certify` again, get the archive again",
 				m.Referenda[referendum].ID, m.Offices[book.Office].ID)
 		}
+		if err := h.checkDelivered(ctx, referendum); err != nil {
+			return h, err
+		}
 	}
 	// What cannot be read here counts as lacking.
 	return h, archive.Read(ctx, office, func(r api.Reader) error {
@@ -99,6 +102,27 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 		}
 		return nil
 	})
+}
+
+// checkDelivered refuses while a return that is filed at or beneath the office has yet to reach the district, since it could never count.
+func (h holdings) checkDelivered(ctx context.Context, referendum int) error {
+	m, district := h.Manifest(), h.districts[referendum]
+	for office := range m.Offices {
+		if !m.Covers(h.office, office) || !m.Offices[office].Holds(referendum) {
+			continue
+		}
+		book, err := h.Book(ctx, office, referendum, nil)
+		if err != nil { // an archive owes only the district's
+			continue
+		}
+		for _, f := range book.Filings() {
+			if _, arrived := district.Find(f); !arrived && f.Return != nil {
+				return fmt.Errorf("return number %d of %s in %s has not reached %s: keep both offices running until it has, and get the archive again",
+					f.Return.Revision, f.Return.Town.ID(m), m.Referenda[referendum].ID, m.Offices[district.Office].ID)
+			}
+		}
+	}
+	return nil
 }
 
 // lacks names something in an entry or effect of the office's log that the archive does not have.

@@ -76,7 +76,19 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 		}
 	}
 	expect("returns or a certificate", Copy{})
-	n.File(rt.Returned(f, rt.Revised(rt.PaperCount(f, "M0", 20, 15, 0), 3)))
+	late := rt.Returned(f, rt.Revised(rt.PaperCount(f, "M0", 20, 15, 0), 3))
+	district := n.Offices[top].Referenda[0]
+	book, total := district.Book, district.PaperTotal
+	n.Offices[top].Change(func() { district.Book = nil })
+	n.File(late)
+	n.Offices[top].Change(func() { district.Book, district.PaperTotal = book, total })
+	for _, office := range []int{town, top} {
+		c := Copy{server: federation.ReplicaID{Office: office}}
+		if err := CheckCurrent(t.Context(), download(), n.Client(), []Copy{c}, nil); err == nil || !strings.Contains(err.Error(), "has not reached") {
+			t.Errorf("office %d, with a recount that is on its way: %v", office, err)
+		}
+	}
+	n.File(rt.Returned(f, rt.Via(rt.Revised(rt.PaperCount(f, "M0", 20, 15, 0), 3), top)))
 	if err := CheckCurrent(t.Context(), download(), n.Client(), []Copy{{}}, nil); err == nil || !strings.Contains(err.Error(), "since the archive's last certificate") {
 		t.Errorf("with a recount that awaits its certificate: %v", err)
 	}
