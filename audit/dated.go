@@ -25,7 +25,7 @@ const askFor = 5 * time.Second
 type AsOf struct {
 	Referendum   string `json:"referendum"`
 	Office       string `json:"office"`
-	Filings      int    `json:"filings"`      // returns and certificates
+	Filings      int    `json:"filings"`      // returns, waivers and certificates
 	Certificates int    `json:"certificates"` // among them
 	// Latest says that a majority of the office's replicas have just shown that nothing came later.
 	Latest bool `json:"latest"`
@@ -81,7 +81,7 @@ func (a auditor) date(ctx context.Context, books map[place]*record.Book) {
 		book := cmp.Or(books[place{a.manifest.Referenda[at.referendum].District, at.referendum}], books[at])
 		asOf := &AsOf{Referendum: a.manifest.Referenda[at.referendum].ID, Office: a.manifest.Offices[book.Office].ID, Filings: book.Len()}
 		for _, f := range book.Filings() {
-			if f.Return == nil {
+			if f.Certificate != nil && !f.Certificate.IsWaiver() {
 				asOf.Certificates++
 			}
 		}

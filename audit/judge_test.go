@@ -44,7 +44,9 @@ func TestTheAuditOfPaperFollowsAWaiverAndASmallCount(t *testing.T) {
 		if v.file(h, rt.Hosting(rt.PaperCount(f, "A", 30, 30, 0), h), b); waived {
 			certify()
 			_, report := v.audit(t, "honest, with a waiver alone")
-			wantFindings(t, report)
+			if wantFindings(t, report); report.AsOf[0].Certificates != 0 {
+				t.Errorf("the audit says: %v", report.AsOf[0])
+			}
 		}
 		if v.file(rt.Via(rt.Revised(opened, 2), top)); waived {
 			certify()
