@@ -10,7 +10,7 @@ import (
 )
 
 // The second verifier reads this archive too.
-func TestTheAuditTakesSealsThatNameAnAcceptedLoss(t *testing.T) {
+func TestTheAuditOfPaperTakesSealsThatNameAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	v := paperVote{Network: publictest.Start(t, federationtest.New(paperSpec()))}
 	box, _ := rt.FilledBox(v.Federation, town, 0, 0)

@@ -64,5 +64,5 @@ func (c *leaveOutCmd) explain(err error) error {
 		return fmt.Errorf("%s did not take the order: %w", c.Office, err)
 	}
 	return fmt.Errorf("%s has not confirmed the order, and it is safe to run this again. "+
-		"If it waits for another keeper too, it keeps this order until it has one for that: %w", c.Office, err)
+		"It needs all its own replicas for that. If it waits for another keeper too, it keeps this order until it has one for that: %w", c.Office, err)
 }

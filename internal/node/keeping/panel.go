@@ -79,7 +79,7 @@ func (p Panel) Offices() smallset.Set { return 1<<len(p) - 1 }
 // copies is how many keeper offices hold whatever has counted, at the least. So any one may be restored or emptied.
 const copies = 2
 
-// fewestCopies is below how many offices no keeper's silence takes an office. It is more than the office's own operator runs,
+// fewestCopies is below how many offices no keeper's silence takes an office. It is more than a town's own operator runs,
 // which is up to two of six keepers, or one of fewer. So that operator's restore leaves a copy.
 func (p Panel) fewestCopies() int {
 	if len(p) == federation.MaxKeepers {
