@@ -132,11 +132,11 @@ func (c Canvass) DecideWithNotices(m *federation.Manifest, s *Seal, notices map[
 		}
 	}
 	supposed := *s
-	supposed.NotServed += beneath[s.Office]
+	supposed.Uncounted += beneath[s.Office]
 	supposed.Slots, supposed.Areas = slices.Clone(s.Slots), slices.Clone(s.Areas)
 	for _, slots := range [][]Slot{supposed.Slots, supposed.Areas} {
 		for i := range slots {
-			slots[i].NotServed += beneath[slots[i].Office]
+			slots[i].Uncounted += beneath[slots[i].Office]
 		}
 	}
 	d.CouldChange = c.Decide(m, &supposed).CouldChange

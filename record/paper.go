@@ -151,6 +151,8 @@ type Turnout struct {
 	Missing   uint64 // the other voters of failed offices
 	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
 	Dropped   uint64 // the part of NotServed that has cast a ballot, which was dropped below the floor
+	// GaveWay is those whom the seal has as not served, and whom a certificate takes off; see [DroppedMayGiveWay].
+	GaveWay uint64
 	// ShutOut is the part of NotServed that was to vote on paper where the vote was withdrawn.
 	ShutOut uint64
 	// AwaitsFailed says that Awaited has the whole roll of a failed town, since no seal tells who of it is on paper.
@@ -179,9 +181,12 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	polls := HasPaperPolls(m, s.Referendum)
 	t.Awaited = c.awaited(m, s, office)
 	awaitedAbsent := min(t.Awaited, unsettled+added)
-	notServed := less(t.Online.NotServed, t.Online.Voided) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
-	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	dropped, _ := c.DroppedAt(m, s, office)
+	if listed, exact := s.DroppedAt(m, office); exact && !c.olderRules {
+		t.GaveWay = listed - dropped
+	}
+	notServed := less(t.Online.NotServed, t.Online.Voided+t.GaveWay) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
+	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	t.Dropped = min(dropped, t.NotServed)
 	if s.Withdrawn > 0 {
 		t.ShutOut = t.Paper.bound.shutOut - failed.bound.shutOut

@@ -168,7 +168,8 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   const unweighed = total ? total.cutShort - total.weighed : 0;
   const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;
   const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
-  const notServed = Math.min(total ? total.notServed - total.voided + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + mostAdded)));
+  const gaveWay = book.droppedMayGiveWay ? less(droppedAt(book.rules.m, seal, office), book.statedDropped(office)) : 0;
+  const notServed = Math.min(total ? total.notServed - total.voided - gaveWay + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + mostAdded)));
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),

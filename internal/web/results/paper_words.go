@@ -159,7 +159,9 @@ func cells(numbers []uint64) string {
 // leftOutOfTotal words each group that is in no option's count of the result's office, online or on paper.
 func (r *Result) leftOutOfTotal() []string {
 	t, c := r.canvass.Turnout(r.m, r.Seal.Seal, r.Seal.Office), *r.Office.Count
-	c.Missing, c.Paper = t.Missing, nil
+	if c.Missing, c.Paper = t.Missing, nil; t.GaveWay > 0 {
+		c.NotServed = new(*c.NotServed - t.GaveWay)
+	}
 	groups := r.leftOut("caveat.", &c)
 	add := func(key string, n uint64) {
 		if n > 0 {
