@@ -91,9 +91,10 @@ func recall(ctx context.Context, offices *tracer, dir string, earlier *residents
 	for _, row := range book {
 		person := residents.Person{ID: row.ID, Name: row.Name}
 		fate, err := offices.fateOf(ctx, office, row.Key)
-		if move, left := offices.lettersOf(ctx, office).moves[row.Key]; !left || fate != residents.LeftOut {
+		l := offices.lettersOf(ctx, office)
+		if _, left := l.moves[row.Key]; !left || fate != residents.LeftOut {
 			earlier.Fates[person] = max(earlier.Fates[person], fate)
-		} else if there := offices.lettersOf(ctx, move.To); there.err != nil || there.admits[move.Credential] != (sig.PublicKey{}) {
+		} else if offices.hasMovedOn(ctx, l, row.Key) {
 			gone[person] = residents.MovedAway
 		}
 		if enrolled[person] = true; err != nil {
@@ -151,7 +152,7 @@ func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, fate res
 	case left && earlier.Fates[person] != residents.OnPaper:
 		earlier.MovedTo[person] = homes(&m.Offices[move.To])
 	}
-	if earlier.Fates[person] == residents.PaperElsewhere {
+	if earlier.Fates[person] == residents.PaperElsewhere && !l.ended[row.Key].CanBeUndone() {
 		earlier.Notes = append(earlier.Notes, fmt.Sprintf("Resident %v stays on the roll of the office that first gave them a paper ballot. "+
 			"For any question that only this office has, repeat their move in the new vote.", person))
 		for _, referendum := range m.Offices[office].ReferendaOf(l.lanes[row.Key]) {

@@ -87,8 +87,10 @@ func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKe
 	switch cause := l.ended[credential]; {
 	case l.hasPaper(credential) && !t.endsInLoss(ctx, t.journey(ctx, office, credential)): // that ballot is counted here
 		fate = residents.OnPaper
-	case cause != "":
+	case t.hasMovedOn(ctx, l, credential): // her next office answers for her
 		return residents.LeftOut, nil
+	case cause != "": // officials can admit her anew, so a paper ballot must be remembered
+		fate = residents.LeftOut
 	}
 	// A departure lists every question that was used up, at that office or at any before it.
 	var met []*record.Departure
@@ -101,4 +103,14 @@ func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKe
 		}
 	}
 	return fate, nil
+}
+
+// hasMovedOn reports whether a letter's holder has left for an office that has admitted her, or may have.
+func (t *tracer) hasMovedOn(ctx context.Context, l *letters, first sig.PublicKey) bool {
+	move, left := l.moves[first]
+	if !left {
+		return false
+	}
+	there := t.lettersOf(ctx, move.To)
+	return there.err != nil || there.admits[move.Credential] != (sig.PublicKey{})
 }

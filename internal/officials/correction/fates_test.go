@@ -70,6 +70,14 @@ func TestAMoversPaperBallotFollowsHerIntoACorrection(t *testing.T) {
 	if fate, _ := (&tracer{died, map[int]*letters{}}).fateOf(t.Context(), 0, key(0, 0)); fate != out {
 		t.Errorf("she has died at her last town, and her fate at the first is %v", fate)
 	}
+	if fate, _ := (&tracer{died, map[int]*letters{}}).fateOf(t.Context(), 2, key(2, 0)); fate != elsewhere {
+		t.Errorf("her last town could admit her anew, since her fate there is %v", fate)
+	}
+	underWay := journey(0)
+	underWay[2].Admissions = nil
+	if fate, _ := (&tracer{underWay, map[int]*letters{}}).fateOf(t.Context(), 1, key(1, 0)); fate != elsewhere {
+		t.Errorf("the town that she has left for no other could admit her anew, since her fate there is %v", fate)
+	}
 	silent := journey(0)
 	delete(silent, 0)
 	if fate, err := (&tracer{silent, map[int]*letters{}}).fateOf(t.Context(), 2, key(2, 0)); err == nil {
