@@ -19,11 +19,14 @@ type gatedOffice struct {
 	farOffice
 	opens   time.Time
 	packets atomic.Int32
+	refuses bool // in place of dropping
 }
 
 func (o *gatedOffice) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
 	for time.Now().Before(o.opens) {
-		o.packets.Add(1)
+		if o.packets.Add(1); o.refuses {
+			return nil, voter.ErrNoReason
+		}
 		if err := pause.For(ctx, time.Second); err != nil {
 			return nil, err
 		}

@@ -46,11 +46,13 @@ func shorten(pause time.Duration, luck uint64) time.Duration {
 	return pause - time.Duration(luck%uint64(pause/3+1))
 }
 
-// beforeHardStop shortens a pause that begins at some time, so that the voter still dials enough doors before the office's last run.
+// beforeHardStop shortens a pause that begins at some time, so that the voter dials enough doors once more just
+// before a hard stop, and has time to lodge. She does so only once, since the office may be as full as ever.
 func (p *pace) beforeHardStop(from, pause time.Duration) time.Duration {
 	for _, stop := range p.hardStops {
-		if from < stop {
-			pause = min(pause, max((stop-timing.LastRun-from)/time.Duration(p.doors()), timing.MostPause))
+		if from+timing.DialWait < stop {
+			lastTry := stop - 2*timing.Reach - time.Duration(p.doors())*timing.DialWait
+			pause = min(pause, max(lastTry-from, 0)+timing.DialWait)
 		}
 	}
 	return pause
@@ -86,6 +88,9 @@ func (s *Session) newPace() pace {
 	for _, referendum := range c.office().ReferendaOf(s.wanted()) {
 		closes := c.Manifest.Referenda[referendum].Closes
 		p.hardStops = append(p.hardStops, s.started+closes.Add(mixing.Overtime).Sub(c.Began))
+		if said, ok := c.heard.Closes[referendum]; ok { // the office knows of an extension, and of this clock's error
+			p.hardStops = append(p.hardStops, s.started+said.Add(mixing.Overtime-c.heard.Skew).Sub(c.Began))
+		}
 	}
 	return p
 }

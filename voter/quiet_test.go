@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
@@ -65,7 +67,7 @@ func (w wait) play(until time.Duration) (dials, packets []time.Duration, joined 
 		}
 		for _, link := range slices.Sorted(maps.Keys(began)) {
 			age := d.now - began[link]
-			if slices.Contains([]time.Duration{0, 1, 2, 3, 4, 5, 7, 11, 19}, age/time.Second) && age%time.Second == 0 { // as Linux does
+			if isSentAt(age) {
 				packets = append(packets, d.now)
 				if d.now >= w.ends && to[link] != w.dead {
 					return dials, packets, d.now + 3*roundTrip
@@ -82,6 +84,11 @@ func (w wait) play(until time.Duration) (dials, packets []time.Duration, joined 
 		}
 	}
 	return dials, packets, until
+}
+
+// isSentAt reports whether Linux sends the first packet of an unanswered dial at some age.
+func isSentAt(age time.Duration) bool {
+	return age%time.Second == 0 && slices.Contains([]time.Duration{0, 1, 2, 3, 4, 5, 7, 11, 19}, age/time.Second)
 }
 
 func countBetween(times []time.Duration, from, to time.Duration) (count int) {
@@ -150,10 +157,37 @@ func TestNobodySleepsThroughTheHardStopOfAnOfficeThatHasRoom(t *testing.T) {
 	for range 200 {
 		w := wait{trouble: trouble(rng.IntN(len(troubles))), dead: rng.IntN(4) - 1, lastCall: shortLastCall, seed: byte(rng.Uint32())}
 		w.hardStop = 30*time.Second + time.Duration(rng.Int64N(int64(time.Minute)))
-		w.ends = w.hardStop - timing.LastRun - time.Duration(rng.Int64N(int64(10*time.Second)))
-		if _, _, joined := w.play(time.Hour); joined > w.hardStop {
+		w.ends = w.hardStop - 8500*time.Millisecond - time.Duration(rng.Int64N(int64(10*time.Second)))
+		if _, _, joined := w.play(time.Hour); joined > w.hardStop-timing.Reach {
 			t.Fatalf("%+v: joined after %v", w, joined)
 		}
+	}
+}
+
+// The device's clock is years behind the office's.
+func TestAVoterKnowsTheHardStopFromHerEnquiry(t *testing.T) {
+	m := lanvale.Manifest
+	hardStop := m.Referenda[rail].Closes.Add(m.Mixing.Overtime).Sub(federationtest.Opens)
+	for range 10 { // since her pauses are random
+		synctest.Test(t, func(t *testing.T) {
+			began, config := time.Now(), configOf(0)
+			config.Choices[rail] = yes
+			o := &gatedOffice{farOffice: farOffice{manifest: m, roundTrip: 100 * time.Millisecond}, refuses: true}
+			foyer := voter.NewFoyer(config, o)
+			_, _ = foyer.Enquire(t.Context(), nil)
+			o.pipes[0].close()
+			synctest.Wait()
+			o.opens = began.Add(hardStop - 5*time.Second)
+			ctx, leave := context.WithCancel(t.Context())
+			_, _ = foyer.Vote(ctx, config, new(voter.Memory), func(p voter.Progress) {
+				if p.Stage == voter.Queued {
+					leave()
+				}
+			})
+			if leave(); time.Since(began) > hardStop {
+				t.Errorf("she joined %v after the hard stop", time.Since(began)-hardStop)
+			}
+		})
 	}
 }
 
