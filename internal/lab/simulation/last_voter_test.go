@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/protocol"
+	"referendum/voter"
 )
 
 // The voters' network fails just as the door of a quiet town sends its last voter some frame, and stays down until after the close.
@@ -48,4 +50,17 @@ func TestADoorKeepsALastVoterWhoOwesHerGoodbye(t *testing.T) {
 		})
 		s.Pass(10 * sec)
 	}
+}
+
+// Their joins are still in the guestbooks when the leader is replaced, and each has left the second question unanswered.
+func TestAFailoverMissesNobodyWhoHasCastAllThatSheAskedFor(t *testing.T) {
+	t.Parallel()
+	const closes = 3 * time.Minute
+	s := townWith(t, 1, 200, hours{0, closes}, hours{0, closes})
+	s.FillPool(leaf, 0, sec)
+	for place := range 3 {
+		s.AddVoter(simulation.Plan{Office: leaf, Place: place, Choices: voter.Choices{0: 0}, Lodge: true, Arrives: 20 * sec, RoundTrip: 20 * time.Millisecond})
+	}
+	failOver(s, 21*sec)
+	expectMark(t, s, false)
 }
