@@ -19,9 +19,13 @@ const longMessage = 512
 
 // A message of kind zero is for the connection itself. Its body is empty, or begins with one of these.
 const (
-	signArriving = 1 // a long message has been arriving for a while, and is not whole yet
+	signArriving = 1 // a long message is not whole yet. The number of ticks until the next such sign follows
 	signArrived  = 2 // the oldest long message of the kind that follows is whole
 )
+
+// A tick is timing.SlowMessage. The signs for one message leave at ticks 1, 2, 4 and 8, and then mostTicksApart apart,
+// since each is one more packet on a line that is full. The sender fills in the ticks between them.
+const mostTicksApart = 8
 
 // underWay follows the long messages of one connection, in both directions.
 type underWay struct {
@@ -32,6 +36,9 @@ type underWay struct {
 
 	mu   sync.Mutex
 	sent []Message // that have not arrived, the oldest first
+	// ticksOwed are those that the last sign stands for, and that have yet to be reported.
+	ticksOwed int
+	ticking   bool
 
 	heard    atomic.Int64 // when bytes last came, as a time.Duration since opened
 	opened   time.Time
@@ -55,14 +62,34 @@ func (u *underWay) depart(m Message) bool {
 // takeSign takes the body of a message of kind zero.
 func (u *underWay) takeSign(body []byte) {
 	switch {
-	case len(body) == 1 && body[0] == signArriving:
-		u.slow()
+	case len(body) == 2 && body[0] == signArriving:
+		u.mu.Lock()
+		u.ticksOwed = min(int(body[1]), mostTicksApart)
+		begins := !u.ticking
+		u.ticking = true
+		u.mu.Unlock()
+		if begins {
+			u.reportTick()
+		}
 	case len(body) == 2 && body[0] == signArrived:
 		u.mu.Lock()
 		defer u.mu.Unlock()
+		u.ticksOwed = 0
 		if i := slices.IndexFunc(u.sent, func(m Message) bool { return m.Kind == host.Kind(body[1]) }); i >= 0 {
 			u.sent = slices.Delete(u.sent, i, i+1)
 		}
+	}
+}
+
+// reportTick tells the receiver that a message is still on its way, for as long as the last sign says.
+func (u *underWay) reportTick() {
+	u.mu.Lock()
+	isOwed := u.ticksOwed > 0
+	u.ticking, u.ticksOwed = isOwed, u.ticksOwed-1
+	u.mu.Unlock()
+	if isOwed {
+		u.slow()
+		time.AfterFunc(timing.SlowMessage, u.reportTick)
 	}
 }
 
@@ -72,9 +99,14 @@ func (u *underWay) arrive(kind host.Kind) (whole func()) {
 	u.reported = time.Since(u.opened)
 	var done atomic.Bool
 	var tick func()
+	ticks, signAt := 0, 1
 	tick = func() {
 		if !done.Load() && time.Since(u.opened)-time.Duration(u.heard.Load()) < timing.SlowLinkPatience*timing.LinkPulse {
-			u.sign(signArriving)
+			if ticks++; ticks == signAt {
+				gap := min(ticks, mostTicksApart)
+				signAt += gap
+				u.sign(signArriving, byte(gap))
+			}
 			u.crowded()
 			time.AfterFunc(timing.SlowMessage, tick)
 		}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"referendum/federation"
@@ -85,6 +86,25 @@ func TestBothEndsHearOfAMessageThatIsSlowToArrive(t *testing.T) {
 	}
 }
 
+func TestSignsOfASlowMessageGetRarerAndItsSenderStillHearsEachTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ticks = 100
+		var signs, reports atomic.Int32
+		sender := &underWay{slow: func() { reports.Add(1) }}
+		receiver := &underWay{opened: time.Now(), crowded: func() {}, sign: func(body ...byte) {
+			signs.Add(1)
+			sender.takeSign(body)
+		}}
+		whole := receiver.arrive(host.KindCopy)
+		time.Sleep(ticks*timing.SlowMessage + time.Millisecond)
+		whole()
+		time.Sleep(time.Minute)
+		if signs.Load() > ticks/5 || reports.Load() < ticks*9/10 || reports.Load() > ticks+ticks/5 {
+			t.Errorf("%d ticks took %d signs, and the sender heard of %d", ticks, signs.Load(), reports.Load())
+		}
+	})
+}
+
 // A writer that is still busy with one message must not take the next before its Flush.
 func TestNothingLeavesBeforeItsFlush(t *testing.T) {
 	a, b, to, allowed := slowLine(t)
@@ -119,7 +139,7 @@ func TestALinkHasLongerToAnswerWhileTheLineIsSlow(t *testing.T) {
 	a, _, to, _ := slowLine(t)
 	a.send(to, nil)
 	conn := a.conns()[0]
-	conn.long.takeSign([]byte{signArriving})
+	conn.long.takeSign([]byte{signArriving, 1})
 	for range timing.SlowLinkPatience - 1 {
 		conn.pulse()
 	}

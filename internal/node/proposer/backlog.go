@@ -10,9 +10,9 @@ import (
 	"referendum/internal/timing"
 )
 
-// A follower passes an entry on to the same leader again only after a pause, which doubles.
-// Entries can be large, and a leader that is slow to commit them has no use for more copies.
-const firstPause, longestPause = 200 * time.Millisecond, 2 * time.Second
+// A follower passes an entry on to the same leader again only after a pause. That grows by half of the time that the entry has
+// waited there, within these bounds. Entries can be large, and a leader that is slow to commit them has no use for more copies.
+const firstPause, longestPause = 200 * time.Millisecond, 10 * time.Second
 
 // A Backlog keeps checked entries on their way into the log, one for each subject,
 // until its replica has applied one on that subject. So a change of leader loses none.
@@ -32,8 +32,8 @@ type proposal[Subject comparable] struct {
 	entry   []byte
 	term    uint64 // the last in which this replica proposed it
 
-	passedIn    uint64 // the last term in which this replica passed it on
-	next, pause time.Duration
+	passedIn       uint64        // the last term in which this replica passed it on, or 0 if it has lost its leader since
+	passedAt, next time.Duration // the first time in that term, and the earliest for another
 }
 
 func (b *Backlog[Subject]) find(subject Subject) int {
@@ -75,12 +75,14 @@ func (b *Backlog[Subject]) Resend() {
 func (b *Backlog[Subject]) forward(p *proposal[Subject]) {
 	switch leader := b.status.Leader; {
 	case !b.status.Ready || leader == replica.NoLeader:
+		p.passedIn = 0
 	case leader != b.Self.Replica:
+		now := b.Host.Now()
 		if p.passedIn != b.status.Term {
-			p.passedIn, p.next, p.pause = b.status.Term, 0, firstPause
+			p.passedIn, p.passedAt, p.next = b.status.Term, now, now
 		}
-		if now := b.Host.Now(); now >= p.next {
-			p.next, p.pause = now+p.pause, min(2*p.pause, longestPause)
+		if now >= p.next {
+			p.next = now + min(firstPause+(now-p.passedAt)/2, longestPause)
 			b.Host.Send(federation.ReplicaID{Office: b.Self.Office, Replica: leader}, host.KindOffer, p.entry)
 		}
 	case p.term == b.status.Term: // a leader keeps its entry for as long as it keeps its term

@@ -32,6 +32,12 @@ func TestAFollowerDoesNotFloodItsLeader(t *testing.T) {
 	if copies := h.sent / federation.MaxLanes; copies < 5 || copies > 10 {
 		t.Errorf("each entry was sent %d times", copies)
 	}
+	for h.sent = 0; h.now < 70*time.Second; h.now += 10 * time.Millisecond {
+		b.Resend()
+	}
+	if copies := h.sent / federation.MaxLanes; copies < 5 || copies > 10 {
+		t.Errorf("in the next minute each was sent %d times", copies)
+	}
 	h.sent = 0
 	if b.Changed(replica.Status{Ready: true, Leader: 2, Term: 2}); h.sent != federation.MaxLanes {
 		t.Errorf("a new leader was sent %d entries", h.sent)

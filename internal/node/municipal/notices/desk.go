@@ -48,6 +48,7 @@ type caller struct {
 	conn   host.Conn
 	notice record.KeptOut
 	came   time.Duration
+	dueAt  time.Duration // a follower does not offer it again before
 }
 
 // New returns the state before the first entry.
@@ -70,7 +71,7 @@ func (d *Desk) Take(conn host.Conn, body []byte) {
 	default:
 		// A credential has one place, so that nobody can fill the room alone.
 		d.dismiss(func(c caller) bool { return c.notice.Credential == k.Credential })
-		d.callers = append(d.callers, caller{conn, k, d.Host.Now()})
+		d.callers = append(d.callers, caller{conn: conn, notice: k, came: d.Host.Now()})
 		d.tickSoon()
 	}
 }
@@ -99,12 +100,18 @@ func (d *Desk) Apply(_ replica.Entry, effect []byte) {
 		}
 	}
 	d.callers = waiting
+	d.tickSoon()
 }
 
 // Changed implements replica.Machine. What a leader had collected is offered again while its voters wait.
 func (d *Desk) Changed(status replica.Status) {
 	if !status.Leading || status.Term != d.status.Term {
 		d.next, d.underWay = nil, false
+	}
+	if status.Leader != d.status.Leader || status.Term != d.status.Term {
+		for i := range d.callers {
+			d.callers[i].dueAt = 0
+		}
 	}
 	d.status = status
 }
@@ -167,7 +174,7 @@ func (d *Desk) dismiss(which func(caller) bool) {
 }
 
 func (d *Desk) tickSoon() {
-	if !d.ticking && len(d.callers)+len(d.next) > 0 {
+	if !d.ticking && (len(d.callers) > 0 || len(d.next) > 0 && !d.underWay) {
 		d.ticking = true
 		d.Host.After(collectFor, d.tick)
 	}
@@ -188,7 +195,6 @@ func (d *Desk) tick() {
 // propose has one entry under way at a time, so an office that cannot commit does not fill its log.
 func (d *Desk) propose() {
 	if d.underWay {
-		d.next = nil // whoever still waits is offered again
 		return
 	}
 	for _, c := range d.callers {
@@ -202,15 +208,21 @@ func (d *Desk) propose() {
 	}
 }
 
-// passOn offers the leader the notices that have waited longest.
+// passOn offers the leader the notices that have waited longest. The leader may have had no room for one,
+// so each is offered again once it has waited twice as long.
 func (d *Desk) passOn() {
 	leader := federation.ReplicaID{Office: d.office, Replica: d.status.Leader}
 	if len(d.callers) == 0 || leader.Replica == replica.NoLeader || leader == d.Signer.ID() {
 		return
 	}
 	var notices []record.KeptOut
-	for _, c := range d.callers[:min(len(d.callers), perEntry)] {
-		notices = append(notices, c.notice)
+	now := d.Host.Now()
+	for i := range d.callers {
+		if c := &d.callers[i]; now >= c.dueAt && len(notices) < perEntry {
+			notices, c.dueAt = append(notices, c.notice), now+max(now-c.came, 2*collectFor)
+		}
 	}
-	d.Host.Send(leader, host.KindOffer, encode(d.taking(), notices))
+	if len(notices) > 0 {
+		d.Host.Send(leader, host.KindOffer, encode(d.taking(), notices))
+	}
 }
