@@ -16,7 +16,12 @@ const (
 	recordEntry  = 1
 	recordMemory = 2 // the entries before it are kept
 	recordMark   = 3 // all before it had been synced when it was written
+	// recordInterim is a memory that leaves the draft before it a draft.
+	recordInterim = 4
 )
+
+// longDraft is the size in bytes from which a draft outlasts a new term and a restart. A shorter one is quickly sent again.
+const longDraft = 256 << 10
 
 var mark = disklog.Record{Head: []byte{recordMark}}
 
@@ -38,6 +43,7 @@ type stored struct {
 //
 // Any one replica of the office can send entries, so they replace nothing until a majority's note covers them.
 // Until then they are a draft. It lies at the file's end, where it can be cut off again without using up the quota.
+// A refill's draft may take minutes to come, so the memories of that time are stored among its entries.
 type contents struct {
 	memory keeping.Memory
 	kept   []stored
@@ -54,6 +60,7 @@ type file struct {
 	records *disklog.RecordFile
 	quota   int64
 	plot    *plot
+	resumes bool // long drafts stay, which releases before manifest 7 could not read
 	contents
 
 	synced   contents // as of the last sync
@@ -66,8 +73,8 @@ type file struct {
 }
 
 // loadFile reads a copy up to its first unsound record. One that has no memory yet starts with the given one.
-func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first keeping.Memory) (*file, error) {
-	f := &file{records: records, quota: quota, plot: plot, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
+func loadFile(records *disklog.RecordFile, quota int64, plot *plot, resumes bool, first keeping.Memory) (*file, error) {
+	f := &file{records: records, quota: quota, plot: plot, resumes: resumes, contents: contents{end: records.Start()}, doubtful: records.OpeningSize() > 0}
 	sound, err := records.Skim(f.loadRecord)
 	if err != nil {
 		return nil, err
@@ -77,15 +84,19 @@ func loadFile(records *disklog.RecordFile, quota int64, plot *plot, first keepin
 	if err != nil {
 		return nil, err
 	}
-	f.draft, f.tail, f.queuedAt, f.lastMark = nil, f.end, f.end, f.marked
-	plot.written.Store(f.end)
-	isNew, isDamaged := f.end == records.Start(), laterMark > 0
+	isNew, isDamaged, synced := f.end == records.Start(), laterMark > 0, f.end
+	if f.hasLongDraft() && !isNew && !isDamaged {
+		synced = max(synced, f.lastMark)
+	}
+	f.endAt(synced)
+	f.queuedAt, f.lastMark = f.tail, f.marked
+	plot.written.Store(f.tail)
 	if isNew {
 		f.memory = first
 	}
 	f.memory.Known = f.memory.Known && !isDamaged
 	if f.synced = f.contents; isNew || isDamaged {
-		f.queueMemory(f.memory)
+		f.queueInterim(f.memory)
 		err = f.sync()
 	}
 	return f, err
@@ -104,12 +115,26 @@ func (f *file) loadRecord(payload []byte, at disklog.Place) error {
 		f.draft = append(f.draft, stored{head, at})
 	case recordMemory:
 		f.keepDraft(keeping.ReadMemory(in))
+	case recordInterim:
+		f.setMemory(keeping.ReadMemory(in))
 	case recordMark:
 		f.lastMark = at.Offset
 	default:
 		in.Fail("unknown kind %d", kind)
 	}
 	return in.Done()
+}
+
+// endAt forgets the draft's entries from an offset on.
+func (c *contents) endAt(offset int64) {
+	if n := slices.IndexFunc(c.draft, func(e stored) bool { return e.at.Offset >= offset }); n >= 0 {
+		c.draft = slices.Clip(c.draft[:n])
+	}
+	c.tail = offset
+}
+
+func (f *file) hasLongDraft() bool {
+	return f.resumes && len(f.draft) > 0 && f.tail-f.draft[0].at.Offset >= longDraft
 }
 
 // base returns the index of the kept entry that the draft follows.
@@ -191,20 +216,43 @@ func (f *file) cutDraft(index uint64) error {
 	if err := f.sync(); err != nil {
 		return err
 	}
-	f.tail, f.draft = f.draft[n].at.Offset, slices.Clip(f.draft[:n])
+	if offset := f.draft[n].at.Offset; offset >= f.end {
+		f.endAt(offset)
+	} else if err := f.moveMemoryTo(offset); err != nil {
+		return errors.Join(disklog.ErrDamaged, err) // only loading it anew shows what the file now holds
+	}
 	f.queuedAt, f.lastMark, f.synced = f.tail, f.marked, f.contents
 	f.plot.written.Store(f.tail)
 	return f.records.Cut(f.tail)
 }
 
-// remember stores a memory. If the chain leads through its furthest note, the entries up to that are kept with it.
-// The rest of the draft goes, or it would lie before this record for ever.
+// moveMemoryTo writes the memory over the entries from an offset on, since cutting them off takes its record too.
+//
+// A power cut in the middle must not pass for a file that never had this memory. So a mark goes to the
+// file's end first, and an unsound record follows the new one. Until the rest is cut off, that reads as damage.
+func (f *file) moveMemoryTo(offset int64) error {
+	if err := f.records.WriteAndSync(f.tail, []disklog.Record{mark}); err != nil {
+		return err
+	}
+	f.endAt(offset)
+	f.queueInterim(f.memory)
+	records := slices.Concat(f.queued, []disklog.Record{{}})
+	f.queued = nil
+	return f.records.WriteAndSync(offset, records)
+}
+
+// remember stores a memory. If the chain leads through its furthest note, the entries up to that are kept with it, and
+// the rest of the draft goes. Otherwise a long draft stays, so that the next leader can go on with it.
 func (f *file) remember(m keeping.Memory) error {
 	var upTo uint64
 	if Holds(f, m.Reached.Head) && !f.replacesEntriesOf(m.Reached.Term) {
 		upTo = m.Reached.Index
 	}
-	if m == f.memory && upTo <= f.base() {
+	switch keepsNoMore := upTo <= f.base(); {
+	case keepsNoMore && m == f.memory:
+		return nil
+	case keepsNoMore && f.hasLongDraft():
+		f.queueInterim(m)
 		return nil
 	}
 	if err := f.cutDraft(upTo); err != nil {
@@ -219,12 +267,26 @@ func (f *file) queueMemory(m keeping.Memory) {
 	f.keepDraft(m)
 }
 
-// keepDraft takes note of a memory's record, which ends at the tail.
+// queueInterim stores a memory, and keeps no entry of the draft with it.
+func (f *file) queueInterim(m keeping.Memory) {
+	if len(f.draft) == 0 {
+		f.queueMemory(m)
+		return
+	}
+	f.queue(disklog.Record{Head: m.Append([]byte{recordInterim})})
+	f.setMemory(m)
+}
+
+// setMemory takes note of a memory's record, which ends at the tail.
+func (f *file) setMemory(m keeping.Memory) { f.memory, f.end, f.marked = m, f.tail, f.lastMark }
+
+// keepDraft is setMemory for a record that makes kept entries of the draft.
 func (f *file) keepDraft(m keeping.Memory) {
 	if base := f.base(); base < uint64(len(f.kept)) {
 		f.kept = slices.Clip(f.kept[:base]) // so that the synced contents stay as they are
 	}
-	f.contents = contents{memory: m, kept: append(f.kept, f.draft...), end: f.tail, marked: f.lastMark, tail: f.tail}
+	f.kept, f.draft = append(f.kept, f.draft...), nil
+	f.setMemory(m)
 }
 
 // queue adds a record to the next write, which begins with a mark unless it is the file's first.
@@ -245,7 +307,7 @@ func (f *file) sync() error {
 		if err := f.records.Rewrite(f.synced.marked, f.synced.end); err != nil {
 			return err
 		}
-		if err := f.records.Cut(f.synced.end); err != nil {
+		if err := f.records.Cut(f.synced.tail); err != nil {
 			return err
 		}
 		f.doubtful = false
@@ -265,6 +327,6 @@ func (f *file) sync() error {
 
 // rollBack goes back to the last memory that was synced, after a failure. Nobody has been told of a later one.
 func (f *file) rollBack() {
-	f.synced.draft, f.synced.tail = nil, f.synced.end
+	f.synced.endAt(f.synced.end)
 	f.contents, f.queued, f.queuedAt, f.lastMark, f.doubtful = f.synced, nil, f.synced.end, f.synced.marked, true
 }

@@ -55,6 +55,8 @@ type Keeper struct {
 	id       federation.ReplicaID
 	copies   []*officeCopy // in the order of [federation.Manifest.Kept]
 	queued   bool
+	// refillsUntil is a little after a refill's piece was last sent, asked for or taken here.
+	refillsUntil time.Duration
 
 	mu     sync.Mutex // a copy that has failed is opened again outside the turns
 	files  map[int]*disklog.RecordFile
@@ -118,7 +120,7 @@ func (k *Keeper) openFile(c Config, office int, plot *plot, first keeping.Memory
 	if err != nil {
 		return nil, err
 	}
-	f, err := loadFile(records, c.Quota(office), plot, first)
+	f, err := loadFile(records, c.Quota(office), plot, k.manifest.Version >= federation.SteadyVersion, first)
 	if err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
@@ -177,8 +179,8 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 	case Fetch:
 		others := slices.DeleteFunc(c.next.fetchers, func(f fetcher) bool { return f.id == from })
 		limit := fetchBytes
-		if from.Office == k.id.Office {
-			limit = refillBytes
+		if k.noteRefill(); from.Office == k.id.Office {
+			limit = min(cmp.Or(m.Limit, refillBytes), refillBytes)
 		}
 		c.next.fetchers = slices.Concat(others, []fetcher{{id: from, landmarks: m.Landmarks, limit: limit}})
 	case Poll:
@@ -188,6 +190,7 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 	case Fetched:
 		if c.lacksEntries() && c.next.admits(m.Piece) {
 			c.next.refills = append(c.next.refills, m.Piece)
+			c.refill.peerIsQueued = m.Queued
 		}
 	}
 	return nil
@@ -334,13 +337,21 @@ func (k *Keeper) begin(c *officeCopy) {
 		if before.trouble == nil && after.trouble != nil {
 			k.host.Log().Error(k.describeTrouble(c))
 		}
+		if after.has != after.kept && after.has != before.has || slices.ContainsFunc(b.askers, func(a asker) bool { return a.missed }) {
+			k.noteRefill()
+		}
 		k.answer(c, b)
 		k.goOnRefilling(c, b, after.has != before.has)
 	})
 }
 
 // SetQueued says whether packets wait on this machine's link. Every answer passes that on.
-func (k *Keeper) SetQueued(queued bool) { k.queued = queued }
+func (k *Keeper) SetQueued(queued bool) {
+	k.queued = queued
+	for _, c := range k.copies {
+		k.updateBudget(&c.refill)
+	}
+}
 
 func (k *Keeper) answer(c *officeCopy, b *batch) {
 	if !c.durable {
@@ -350,6 +361,7 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 		a := Answer{
 			Ask: asked.Ask, Memory: c.memory, Kept: c.kept, Has: cmp.Or(asked.outcome.end, c.has),
 			Stuck: c.trouble != nil, Queued: k.queued, Led: k.host.Now() < c.ledUntil, Missed: asked.missed, Wall: k.host.Wall(),
+			HasSource: c.lacksEntries() && k.host.Now() < c.refill.fedUntil,
 		}
 		if !c.assured {
 			a.Doubt = c.doubt
@@ -363,7 +375,7 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 		k.host.Send(asked.id, host.KindKeeper, a.Encode())
 	}
 	for _, f := range b.fetchers {
-		k.host.Send(f.id, kindFor(f.piece.size() > smallBytes), Fetched{c.office, f.piece}.Encode())
+		k.host.Send(f.id, kindFor(f.piece.size() > smallBytes), Fetched{c.office, f.piece, k.queued}.Encode())
 	}
 }
 

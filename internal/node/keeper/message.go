@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the first byte of every message.
-const Version = 4
+const Version = 5
 
 // The kinds of message, each of which is the second byte.
 const (
@@ -107,6 +107,8 @@ type Answer struct {
 	Stuck bool
 	// Queued says that packets wait on the link of the keeper's machine.
 	Queued bool
+	// HasSource says that a peer of the keeper is refilling the copy, so that the leader need not.
+	HasSource bool
 	// Led says that the keeper has just heard from a leader of the office that has its majority.
 	Led bool
 	// Doubt is 0 once the keeper has been sent an [Assure]. Until then its disk may be old, and this is the number to name.
@@ -136,11 +138,20 @@ func (a Answer) Encode() []byte {
 	if b = wire.AppendBool(b, a.Has != a.Kept); a.Has != a.Kept {
 		b = a.Has.Append(b)
 	}
-	b = a.Landmarks.append(wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.Stuck), a.Queued), a.Led), a.Missed))
+	var flags smallset.Set
+	for i, flag := range a.flags() {
+		flags = flags.With(i, *flag)
+	}
+	b = a.Landmarks.append(wire.AppendU8(b, int(flags)))
 	if b = wire.AppendBool(b, a.Report != nil); a.Report != nil {
 		b = a.Report.Append(b)
 	}
 	return a.end(wire.AppendU64(wire.AppendU64(b, a.Doubt), uint64(a.Wall.UnixMicro())))
+}
+
+// flags lists what travels as the bits of one byte, the lowest first.
+func (a *Answer) flags() [5]*bool {
+	return [...]*bool{&a.Stuck, &a.Queued, &a.Led, &a.Missed, &a.HasSource}
 }
 
 // An Assure is a leader's word that a keeper has all that it can ever have acknowledged. It ends an [Answer]'s doubt.
@@ -153,25 +164,29 @@ func (a Assure) Encode() []byte { return wire.AppendU64([]byte{Version, kindAssu
 type Fetch struct {
 	Office    int
 	Landmarks Landmarks
+	// Limit, unless 0, asks a peer for a piece of no more bytes.
+	Limit int
 }
 
 // FetchFor returns the request for what follows a chain.
-func FetchFor(office int, c Chain) Fetch { return Fetch{office, landmarksOf(c)} }
+func FetchFor(office int, c Chain) Fetch { return Fetch{Office: office, Landmarks: landmarksOf(c)} }
 
 // Encode returns the message.
 func (f Fetch) Encode() []byte {
-	return f.Landmarks.append(wire.AppendU32([]byte{Version, kindFetch}, f.Office))
+	return wire.AppendU32(f.Landmarks.append(wire.AppendU32([]byte{Version, kindFetch}, f.Office)), f.Limit)
 }
 
 // A Fetched answers a Fetch. Its piece is empty if the keeper has no more.
 type Fetched struct {
 	Office int
 	Piece  Piece
+	Queued bool // as in an [Answer]
 }
 
 // Encode returns the message.
 func (f Fetched) Encode() []byte {
-	return f.Piece.append(slices.Grow(wire.AppendU32([]byte{Version, kindFetched}, f.Office), entryOverhead+f.Piece.size()))
+	b := slices.Grow(wire.AppendU32([]byte{Version, kindFetched}, f.Office), entryOverhead+f.Piece.size())
+	return wire.AppendBool(f.Piece.append(b), f.Queued)
 }
 
 // A Poll asks a peer what has become of a Fetch.
@@ -213,9 +228,9 @@ func Decode(body []byte) (message any, err error) {
 	case kindAssure:
 		message = Assure{in.U64()}
 	case kindFetch:
-		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in)}
+		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in), Limit: in.U32()}
 	case kindFetched:
-		message = Fetched{Office: in.U32(), Piece: readPiece(in)}
+		message = Fetched{Office: in.U32(), Piece: readPiece(in), Queued: in.Bool()}
 	case kindPoll:
 		message = Poll{in.U32(), in.U64()}
 	case kindPolled:
@@ -237,8 +252,11 @@ func readAnswer(in *wire.Reader) (a Answer) {
 	if a.Has = a.Kept; in.Bool() {
 		a.Has = chain.ReadHead(in)
 	}
-	a.Stuck, a.Queued, a.Led, a.Missed, a.Landmarks = in.Bool(), in.Bool(), in.Bool(), in.Bool(), readLandmarks(in)
-	if in.Bool() {
+	flags := smallset.Set(in.U8())
+	for i, flag := range a.flags() {
+		*flag = flags.Has(i)
+	}
+	if a.Landmarks = readLandmarks(in); in.Bool() {
 		a.Report = new(keeping.ReadReport(in))
 	}
 	a.Doubt, a.Wall, a.SentAt = in.U64(), time.UnixMicro(int64(in.U64())), time.Duration(in.U64())

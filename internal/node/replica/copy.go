@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"referendum/internal/node/disklog"
+	"referendum/internal/node/uplink"
 	"referendum/wire"
 )
 
@@ -36,9 +37,15 @@ func (r *Replica) copyFrom(next uint64) {
 func (r *Replica) fetch() {
 	rec := r.recovery
 	rec.request = r.random()
+	bytes, wait := r.copyBudget()
+	if wait > 0 { // the office may need this replica before that is over
+		r.setAlarm(min(wait, pollEvery), r.fetch)
+		return
+	}
 	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
-	r.sendBulk(rec.source, disklog.AppendPosition(wire.AppendU64(b, rec.next), rec.goal))
+	r.sendBulk(rec.source, wire.AppendU32(disklog.AppendPosition(wire.AppendU64(b, rec.next), rec.goal), bytes))
 	rec.askedAt = r.host.Now()
+	r.budgetWith(rec.source).Sent(rec.askedAt)
 	r.setAlarm(pollEvery, r.poll)
 }
 
@@ -50,7 +57,11 @@ func (r *Replica) poll() {
 		r.beginRound()
 		return
 	}
-	r.sendBulk(rec.source, wire.AppendU64(r.header(rec.source, kindPoll), rec.request))
+	// Behind a queue the polls get rarer, but the source must not seem silent for want of one.
+	if now := r.host.Now(); now-rec.polledAt >= min(uplink.RepeatAfter(r.handover.queue, now-rec.askedAt), lately/2) {
+		rec.polledAt = now
+		r.sendBulk(rec.source, wire.AppendU64(r.header(rec.source, kindPoll), rec.request))
+	}
 	r.setAlarm(pollEvery, r.poll)
 }
 
@@ -60,6 +71,7 @@ func (r *Replica) receivePoll(from, kind int, in *wire.Reader) error {
 	case err != nil:
 		return err
 	case kind == kindPoll:
+		r.peers[from].refill.copiesUntil = r.host.Now() + lately
 		r.send(from, r.header(from, kindTicket)) // a sign of life, which need not wait
 		r.sendBulk(from, wire.AppendU64(r.header(from, kindPolled), request))
 	case rec != nil && rec.next != 0 && from == rec.source && request == rec.request:
@@ -71,14 +83,15 @@ func (r *Replica) receivePoll(from, kind int, in *wire.Reader) error {
 // receiveFetch sends entries that lead up to the asker's goal, or none if this
 // log no longer does.
 func (r *Replica) receiveFetch(from int, in *wire.Reader) error {
-	round, next, goal := in.U64(), in.U64(), disklog.ReadPosition(in)
+	round, next, goal, bytes := in.U64(), in.U64(), disklog.ReadPosition(in), in.U32()
 	if err := in.Done(); err != nil {
 		return err
 	}
+	r.peers[from].refill.copiesUntil = r.host.Now() + lately
 	var entries []*pb.Entry
 	if next > 0 && r.log.History().Holds(goal) {
 		var err error
-		entries, err = r.log.Entries(next, goal.Index+1, fetchBytes)
+		entries, err = r.log.Entries(next, goal.Index+1, uint64(min(bytes, fetchBytes)))
 		must(err)
 	}
 	b := wire.AppendU64(wire.AppendU64(r.header(from, kindEntries), round), next)

@@ -66,6 +66,7 @@ func (r *Replica) Queued(queue time.Duration) {
 	}
 	h.queue = queue
 	r.keeper.SetQueued(queue > 0)
+	r.feeder.SetQueue(queue)
 }
 
 // lacksRoom reports whether a leader's link has long been full. Every voter's frames cross that
@@ -89,6 +90,9 @@ func (r *Replica) considerHandover() bool {
 	}
 	h.lacks = h.lacks.With(needLinks, r.entriesCannotLeave())
 	needs, successor := h.lacks.With(needLinks, false).With(needKeepers, true).With(needDepth, d == keeping.Deep), NoLeader
+	if h.queue >= timing.LongQueue && r.isRefilling() { // a successor would fill its link alike, so only a queue between two pieces counts
+		h.queuedSince = now
+	}
 	lacksRoom := r.lacksRoom()
 	if lacksRoom { // peers say unasked whether they have room, since a question would wait in the queue too
 		needs = smallset.Set(0).With(needRoom, true)

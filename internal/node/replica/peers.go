@@ -17,7 +17,7 @@ import (
 	"referendum/wire"
 )
 
-const messageVersion = 7
+const messageVersion = 8
 
 // The kinds of message between an office's replicas. Kind 2 is not used.
 const (
@@ -62,6 +62,7 @@ type peer struct {
 	lied      bool   // or that one has given it a false log, and counts as missing
 
 	probe  probe
+	refill refill
 	repute repute
 	key    sig.PublicKey // under which its tenure was last checked
 	knows  tenures       // by its last message, or nil if another process sent that
