@@ -62,7 +62,7 @@ func (h *Handler) serveRoll(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header()["Content-Type"], w.Header()["Cache-Control"] = binary, changing
-	http.ServeContent(steadyWriter{w}, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
+	http.ServeContent(spareWriter{steadyWriter{w}, h.config.Spare}, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
 }
 
 func (h *Handler) openRoll() (*os.File, error) {

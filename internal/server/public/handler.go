@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -33,6 +34,8 @@ type Config struct {
 	// Room is the most requests that the server lets the handler have in hand. Those
 	// that may take long get only shares of it. Zero stands for usualRoom.
 	Room int
+	// Spare paces the downloads. It may be nil, for a link that never has a queue.
+	Spare *Spare
 	// KeepAmendments returns once all that the manifest has learned is on the disk. It may be nil.
 	KeepAmendments func() error
 	// Dial makes TCP connections to the offices above. It may be nil.
@@ -70,6 +73,9 @@ type Handler struct {
 // NewHandler returns the handler of all paths under Prefix. It takes the lock.
 func NewHandler(config Config) *Handler {
 	m, room := config.Signer.Manifest(), cmp.Or(config.Room, usualRoom)
+	if config.Spare == nil {
+		config.Spare = NewSpare(nil)
+	}
 	h := &Handler{
 		config: config, manifest: m, vote: hex.EncodeToString(m.Hash[:]), office: &m.Offices[config.Signer.ID().Office],
 		mux: http.NewServeMux(), referenda: map[int]*holding{},
@@ -146,7 +152,9 @@ var (
 type resource struct {
 	contentType, cache []string
 	bulk               bool
-	chained            bool // the answer needs the chain, which is awaited before the gate
+	forVoters          bool   // they may need it to vote, so it waits for no queue however long it is
+	spare              *Spare // paces its long answers, unless nil
+	chained            bool   // the answer needs the chain, which is awaited before the gate
 	maxRequest         int
 	answer             func(query) ([]byte, error)
 }
@@ -165,12 +173,12 @@ func (h *Handler) route() {
 	post := func(name string, r resource) { h.handle("POST "+api.Prefix+name, r) }
 
 	get(api.StatusName, resource{contentType: jsonText, answer: h.status})
-	get(api.AmendmentsName, resource{bulk: true, answer: h.amendments})
+	get(api.AmendmentsName, resource{bulk: true, forVoters: true, answer: h.amendments})
 	post(api.AmendmentsName, resource{bulk: true, maxRequest: federation.MaxAmendmentBytes, answer: h.amend})
 	if h.config.Source == nil {
 		return
 	}
-	get(api.ManifestName, resource{bulk: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
+	get(api.ManifestName, resource{bulk: true, forVoters: true, answer: func(query) ([]byte, error) { return h.manifest.Encode(), nil }})
 	get(referendum+api.SealName, resource{answer: h.seal})
 	get(referendum+api.ChainName, resource{chained: true, answer: serveChain})
 	get(referendum+api.SignedName, resource{bulk: true, answer: h.signed})
@@ -225,6 +233,9 @@ func (h *Handler) handle(pattern string, res resource) {
 	}
 	if res.cache == nil {
 		res.cache = changing
+	}
+	if res.bulk && !res.forVoters {
+		res.spare = h.config.Spare
 	}
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		serve := h.serve
@@ -291,7 +302,11 @@ func (res *resource) write(w http.ResponseWriter, body []byte) {
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = res.contentType, res.cache
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	_, _ = steadyWriter{w}.Write(body) // a client that has gone needs no answer
+	var out io.Writer = steadyWriter{w}
+	if res.spare != nil && len(body) > longAnswer {
+		out = spareWriter{steadyWriter{w}, res.spare}
+	}
+	_, _ = out.Write(body) // a client that has gone needs no answer
 }
 
 func refuse(w http.ResponseWriter, err error) {
