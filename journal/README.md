@@ -136,6 +136,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [shared-box-split](shared-box-split.md) | How an audit checks the towns of a shared box without learning who lives where | Current |
 | [stamps](stamps.md) | How an audit tells that a replaced official signed in time | Current |
 | [undecided](undecided.md) | Outcomes that dropped ballots could turn, plurality, and a needless tie-break | Current |
+| [named-towns](named-towns.md) | Why a seal names its withdrawn and interrupted towns | Current |
 | [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
 | [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
