@@ -303,3 +303,21 @@ func TestReplacedMachinesAreNotElectedPastAnEntryAtFourOfSixKeepers(t *testing.T
 	g.machines = old
 	g.expectStall("")
 }
+
+// A voter hears only its candidate, and must not take the other voter for missing.
+func TestNoVoterBlamesARunningReplicaForAStalledElection(t *testing.T) {
+	for seed := range uint64(5) {
+		g, keepers := newGroupOfSix(t, seed)
+		cutPower(slices.Concat(keepers[:3]...)...)
+		g.machines[0].Kill()
+		g.machines[0].Start()
+		for range 10 {
+			if g.Run(3 * time.Second); g.says("a replica is missing") {
+				t.Fatalf("seed %d: they say %+v, %+v and %+v", seed, g.node(0).Status(), g.node(1).Status(), g.node(2).Status())
+			}
+		}
+		if !g.says("referendum leave-out") {
+			t.Errorf("seed %d: replica 0 says %+v", seed, g.node(0).Status())
+		}
+	}
+}
