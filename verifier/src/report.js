@@ -70,12 +70,13 @@ function amendedLines(when, counts = {}) {
 }
 
 /** @param {Report["changes"][number]} changes */
-function changeLines({ office, referendum, cancelled, extensions, withdrawn, cards, roll, late, late_cancelled = {} }) {
+function changeLines({ office, referendum, cancelled, extensions, withdrawn, cards, roll, late, late_cancelled }) {
+  const { lost = 0, died = 0, other = 0 } = late_cancelled ?? {};
   return [
     ...Object.entries(cancelled).map(([cause, n]) => `credentials cancelled with the cause ${cause}: ${n}`),
     ...amendedLines("before", { paper: cards, ...roll }),
     ...amendedLines("after", late),
-    ...Object.entries(late_cancelled).map(([cause, n]) => `credentials cancelled after the close with the cause ${cause}: ${n}`),
+    ...(late_cancelled ? [`credentials cancelled after the close: ${lost} lost and replaced, ${died} for a death, ${other} for another cause`] : []),
     ...extensions.map(({ closes, reason, paper }) => `voting${paper ? " on paper" : ""} was extended until ${closes}: ${JSON.stringify(reason)}`),
     ...(withdrawn ? [`the vote was WITHDRAWN before its close: ${JSON.stringify(withdrawn)}`] : []),
   ].map((text) => `order: office ${office}, referendum ${referendum}: ${text}`);
