@@ -45,7 +45,7 @@ func (r *Replica) fetch() {
 	b := wire.AppendU64(r.header(rec.source, kindFetch), rec.round)
 	r.sendBulk(rec.source, wire.AppendU32(disklog.AppendPosition(wire.AppendU64(b, rec.next), rec.goal), bytes))
 	rec.askedAt = r.host.Now()
-	r.budgetWith(rec.source).Sent(rec.askedAt)
+	r.peers[rec.source].refill.budget.Sent(rec.askedAt)
 	r.setAlarm(pollEvery, r.poll)
 }
 

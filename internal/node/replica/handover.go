@@ -67,6 +67,11 @@ func (r *Replica) Queued(queue time.Duration) {
 	h.queue = queue
 	r.keeper.SetQueued(queue > 0)
 	r.feeder.SetQueue(queue)
+	for i := range r.peers {
+		if r.peers[i].heard {
+			r.noteQueues(&r.peers[i])
+		}
+	}
 }
 
 // lacksRoom reports whether a leader's link has long been full. Every voter's frames cross that

@@ -199,6 +199,7 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.claims = kind == kindBeat && r.node != nil && r.role().leader == NoLeader
 	p.clock.take(stamps)
 	p.trip.take(r.host.Now(), stamps.echo)
+	r.noteQueues(p)
 	r.tryFor(says.lacks)
 	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
 		r.chase = chase{index: says.applied, since: r.host.Now()}

@@ -22,11 +22,9 @@ type refill struct {
 	copiesUntil time.Duration // the peer is recovering, and a piece of this log may be on its way to it
 }
 
-// budgetWith returns the budget as the queues at both ends now have it.
-func (r *Replica) budgetWith(peer int) *uplink.Budget {
-	p := &r.peers[peer]
+// noteQueues follows each of a peer's messages, which says whether its link has a queue, and each change of this machine's.
+func (r *Replica) noteQueues(p *peer) {
 	p.refill.budget.SetQueued(r.host.Now(), r.handover.queue > 0 || !p.reaches.Has(needRoom))
-	return &p.refill.budget
 }
 
 // canSpareKeepers reports whether a note would count without some keepers.
@@ -65,7 +63,7 @@ func (r *Replica) copyBudget() (bytes int, wait time.Duration) {
 	if !r.canBeSpared() {
 		return fetchBytes, 0
 	}
-	b, now := r.budgetWith(r.recovery.source), r.host.Now()
+	b, now := &r.peers[r.recovery.source].refill.budget, r.host.Now()
 	return min(b.Piece(now), fetchBytes), b.Wait(now)
 }
 
@@ -82,7 +80,7 @@ func (r *Replica) paceAppend(to int, m *pb.Message) bool {
 	if m.GetIndex() >= r.applied { // it has only live entries
 		return true
 	}
-	b, now, isFarBehind := r.budgetWith(to), r.host.Now(), entries[len(entries)-1].GetIndex() < r.applied
+	b, now, isFarBehind := &r.peers[to].refill.budget, r.host.Now(), entries[len(entries)-1].GetIndex() < r.applied
 	if room := b.Piece(now); room != uplink.Unlimited && isFarBehind && r.canSpareFollower(to) {
 		if r.node.ReportUnreachable(raftID(to)); b.Wait(now) > 0 {
 			return false

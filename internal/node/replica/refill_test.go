@@ -269,3 +269,18 @@ func TestReplicaBehindAQueueRepeatsItselfEverMoreSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueOfAnEarlierRefillHoldsNoLaterOneBack(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	setQueue(timing.ShortQueue, g.machines[0])
+	away, bringBack := absences["a follower that was cut off"](g)
+	g.commit("a little")
+	bringBack()
+	g.awaitBacklog(5*time.Second, away...)
+	setQueue(0, g.machines[0])
+	away, bringBack = absences["a follower that was cut off"](g)
+	g.leaveBehind()
+	bringBack()
+	g.awaitBacklog(time.Second, away...)
+}
