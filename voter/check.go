@@ -89,7 +89,7 @@ func Check(ctx context.Context, config Config, transport Transport, codes ...rec
 // gather asks a majority of the replicas, and one more whenever those do not suffice or are late. It
 // reports whether any has said that a ballot does not count. It has hung up on all when it returns.
 func (q enquirer) gather(ctx context.Context, checker *Checker) (badNews bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*enquiryLimit+q.keyTime())
+	ctx, cancel := context.WithCancel(ctx)
 	unasked, awaited := rand.Perm(len(q.office().Replicas)), 0
 	answers := make(chan checkAnswer, len(unasked))
 	defer func() {
@@ -149,12 +149,18 @@ type checkAnswer struct {
 }
 
 func (q enquirer) askToCheck(ctx context.Context, replica federation.ReplicaID) checkAnswer {
-	conn, err := q.transport.Dial(ctx, replica, protocol.Enquiry{Credential: q.Key.Public(), WantsKeys: true}.Frame())
+	// A replica that has answered gets time for the receipts too, which all replicas may be sending at once.
+	limit := 2*enquiryLimit + q.keyTime()
+	ctx, cancel := context.WithTimeout(ctx, limit+time.Duration(len(q.office().Replicas))*q.receiptsTime())
+	defer cancel()
+	opening, cancelOpening := context.WithTimeout(ctx, limit)
+	defer cancelOpening()
+	conn, err := q.transport.Dial(opening, replica, protocol.Enquiry{Credential: q.Key.Public(), WantsKeys: true}.Frame())
 	if err != nil {
 		return checkAnswer{err: fmt.Errorf("%w: %w", api.ErrUnreachable, err)}
 	}
 	defer conn.Close()
-	briefing, err := q.awaitBriefing(ctx, conn)
+	briefing, err := q.awaitBriefing(opening, conn)
 	if err != nil {
 		return checkAnswer{err: err}
 	}

@@ -76,3 +76,50 @@ func TestOnASlowLineTheFoyerHearsAMajorityOut(t *testing.T) {
 		})
 	}
 }
+
+// longReceipts returns the config of a voter whose office's receipts take a thin line so long, as those of many questions do.
+func longReceipts(config voter.Config, takes time.Duration) voter.Config {
+	manifest := *config.Manifest
+	manifest.Mixing.Largest = int(takes/time.Second) * timing.ThinnestLine / 32 / len(manifest.Offices[home].Referenda)
+	config.Manifest = &manifest
+	return config
+}
+
+func TestLongReceiptsGetThroughAThinLine(t *testing.T) {
+	const takes = 25 * time.Second
+	d := newDesk()
+	d.config = longReceipts(d.config, takes)
+	d.visit()
+	receipts := protocol.ReceiptsFrame(d.issued(d.offerRun()))
+	for link, since := d.dial.Link, d.now; !d.Done(); d.now += timing.Tick {
+		if d.note(d.Timer(d.now)); d.dial.Link != link {
+			link, since = d.dial.Link, d.now
+			d.say(protocol.Ticket{Lanes: bothLanes, Asked: 1}.Frame())
+		}
+		if d.now >= since+takes {
+			d.say(receipts)
+		}
+		if d.now > 2*takes {
+			t.Fatalf("she has no receipts after %d dials", link)
+		}
+	}
+}
+
+// A thinOffice answers a check only after some time.
+type thinOffice struct{ takes time.Duration }
+
+func (o thinOffice) Dial(context.Context, federation.ReplicaID, []byte) (voter.Conn, error) {
+	p := newPipe()
+	p.frames <- (&protocol.Briefing{Manifest: lanvale.Manifest.Hash, Clock: federationtest.Opens, OnRoll: true}).Frame()
+	p.sent = func([]byte) { time.AfterFunc(o.takes, func() { p.frames <- protocol.CheckedFrame(0) }) }
+	return p, nil
+}
+
+func TestACheckHasTimeForLongReceiptsFromEveryReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes = 12 * time.Second
+		if _, err := voter.Check(t.Context(), longReceipts(configOf(0), takes), thinOffice{3 * takes}); err != nil {
+			t.Error(err)
+		}
+	})
+}
