@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"referendum/api/remote"
 	"referendum/federation"
@@ -144,6 +145,20 @@ func (c tappedConn) Receive() ([]byte, error) {
 	return frame, err
 }
 
+// A replica that hung up first would cut off a long answer on a thin line.
+func expectTheDeviceToHangUp(t *testing.T, m *federation.Manifest, office int, enquiry, check []byte) {
+	conn := must.Get(native.Transport{Manifest: m}.Dial(t.Context(), federation.ReplicaID{Office: office}, enquiry))
+	must.Get(conn.Receive())
+	must.Do(conn.Send(check))
+	for kind := protocol.KindBriefing; kind != protocol.KindChecked; {
+		kind, _ = protocol.Split(must.Get(conn.Receive()))
+	}
+	hangUp := time.AfterFunc(time.Second/2, func() { _ = conn.Close() })
+	if _, err := conn.Receive(); hangUp.Stop() {
+		t.Errorf("the replica has hung up right behind its answer: %v", err)
+	}
+}
+
 func testWhatAReplicaSeesAndCanDo(t *testing.T, m *federation.Manifest, b ballotOf) {
 	config := must.Get(voter.NewConfig(m, b.who))
 	code, _ := b.receipt.CheckCode()
@@ -161,6 +176,8 @@ func testWhatAReplicaSeesAndCanDo(t *testing.T, m *federation.Manifest, b ballot
 		}
 		p.mu.Unlock()
 	}
+
+	expectTheDeviceToHangUp(t, m, config.Office, enquiry, check.Frame())
 
 	conn := must.Get(native.Transport{Manifest: m}.Dial(t.Context(), federation.ReplicaID{Office: config.Office}, enquiry))
 	defer conn.Close()

@@ -38,7 +38,7 @@ func (s *server) awaitJoin(socket *transport.WebSocket, c *admission.Client) ([]
 		case err != nil:
 			return nil, opening
 		case kind == protocol.KindCheck && enquiries > 0:
-			s.answerCheck(socket, body)
+			s.answerCheck(socket, c, body)
 			return nil, opening
 		case kind != protocol.KindEnquiry && enquiries > 0:
 			return frame, host.Opening{Accepted: t.Now() - roundTrip, Briefed: true}

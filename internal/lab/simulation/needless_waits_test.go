@@ -183,8 +183,14 @@ func TestStragglersAddNoSecondWayBack(t *testing.T) {
 func TestStragglersAtABusyOfficeAddNoSecondWayBack(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "stragglers-pass-for-a-narrow-link", `the office closed \d+s too late`)
+	for _, before := range []time.Duration{20 * sec, 18 * sec, 16 * sec, 14 * sec} { // it turns on where the voters are in their pauses
+		mendBeforeTheClose(t, before)
+	}
+}
+
+func mendBeforeTheClose(t *testing.T, before time.Duration) {
 	const fails, closes = townLastCall - 2*sec, townLastCall + 60*sec
-	const mended = closes - 20*sec
+	mended := closes - before
 	s := townCalling(t, closes-townLastCall)
 	s.FillPool(leaf, 0, sec)
 	addHonest(s, 40, fails, townLastCall)
