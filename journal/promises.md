@@ -186,3 +186,8 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `web.TestARecordHasAllThatIsToBeCertified` | It demanded a zero under "Could not count", which [reads as a bound](bugs/outage-shows-only-at-its-town.md) | The same row with a dash | Not yet |
 | `monitor.TestItNamesATownThatHasFallenSilentBeforeTheDeadline` | It expected 50 more voters in a town where all 100 had voted | The same cases in a town of 10,000, and one in which few are left | Not yet |
 | `record.TestACertificateOfAnEarlierReleaseStandsUntilTheNext`, two tests of `vault`, the ends of CSV rows in the results' tests, and the second verifier's fixtures | They knew no certificate of version 4, no new columns and no named towns. Those of `vault` returned 35 paper voters of a town that had none | The same demands on the new forms, and with those 35 on the roll | Not yet |
+| `voter.TestABrowserBacksOffOnceEveryReplicaHasFailed` | It demanded three dials in every round of a long search, which is [the bug](bugs/waiting-voters-never-got-quieter.md) | The same demand for the first 5 s. Then 24 single dials, each followed by at least a third and at most all of a round's pause | Not yet |
+| `voter.TestAThriftyVoterSendsUnderHalfOfThePackets` | It compared with a voter near the close, who now sends 133 packets in place of 146. Its own voter sends 71, as before | `TestAVoterSendsFewerPacketsWhileHerOfficeCannotClose` has the old limit as a number, 73, and limits the other voter to 146 | Not yet |
+| `simulation.TestAFollowerSyncsAReceiptBeforeItCompletesIt` | Its fault struck the first lodgements, before any run. The run that it demanded came only after the fault, because all voters were back within 2 s | Two cases: the same fault without the demand for a run, and the fault at a run's receipt, with that demand | Not yet |
+| `simulation.TestSlowVotersCannotPutOffTheHardStop` | It demanded that with some seed the slow voters sleep through the 4 s in which the office is back | The same twelve cases, and four in which the office is back 2 s before the hard stop, so that they are too late | Not yet |
+| The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Not yet |
