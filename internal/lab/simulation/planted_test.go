@@ -140,19 +140,24 @@ var plantedBugs = []struct {
 	{"a leader that logs no waiters", "TestAFailoverForgetsNobodyWhoHadJustJoined", "voters not served", []patch{{
 		lineDir + "line.go", "l.keepWaiters()", "if !BUG { @ }",
 	}, {
-		"internal/node/municipal/guestbook/guestbook.go", "b.unlogged(voter, r.Waiter); r.Lanes == 0", "@ || BUG", // or the doors would hand them in
+		"internal/node/municipal/guestbook/guestbook.go", "b.Box.Unlogged(voter, r.Waiter); r.Lanes == 0", "@ || BUG", // or the doors would hand them in
 	}}},
 	{"a waiter whose word was not taken", "TestTheNextLeaderServesAVoter", "a latecomer has voted", []patch{{
 		lineDir + "waiters.go", "for _, v := range c.joins {", "if BUG { c = &caller{joins: c.joins, met: l.office.Lanes()} }; @",
 	}}},
 	{"a join in one book", "TestAPowerCutThatEndsOneDiskForgetsNobody", "voters not served", []patch{{
-		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, b.othersThan(door)...)", "if !BUG { @ }",
+		"internal/node/municipal/guestbook/courier.go", "(e.keptBy|c.own)&(1<<to) == 0", "@ && !BUG",
+	}, {
+		"internal/node/municipal/guestbook/guestbook.go", "b.handIn(news, b.others())", "if !BUG { @ }",
 	}}},
 	{"a join for a follower that is away", "TestTheLeaderSendsItsOwnDoorsJoins", "voters not served", []patch{{
-		"internal/node/municipal/guestbook/guestbook.go", "send(b.Outbox, records, b.othersThan(door)...)", "if BUG { door = 2 }; @",
+		"internal/node/municipal/guestbook/courier.go", "(e.keptBy|c.own)&(1<<to) == 0", "@ && !(BUG && to == 2)",
 	}}},
-	{"a follower that shares no late join", "TestALeaderCannotHideAVoterBehind", lieWorks, []patch{{
-		"internal/node/municipal/guestbook/close.go", "closes(lane).Sub(now) <= closeAhead", "@ && !BUG",
+	{"a door that keeps its joins from the other follower", "TestALeaderCannotHideAVoterBehind", lieWorks, []patch{{
+		"internal/node/municipal/guestbook/courier.go", "(e.keptBy|c.own)&(1<<to) == 0", "@ && !(BUG && to == 1)",
+	}}},
+	{"a ticket for a join in one book", "TestATicketOutlasts", "tickets, and the seal lists", []patch{{
+		"internal/node/municipal/guestbook/courier.go", "bits.OnesCount(uint(e.keptBy)) > c.Replicas/2", "@ || BUG",
 	}}},
 	{"a close that needs no seconds", "TestACloseCountsOnlyWith", "voters not served", []patch{{
 		ballotboxDir + "second.go", "return kind == kindClose", "@ && !BUG",
