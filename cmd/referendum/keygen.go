@@ -34,7 +34,7 @@ func newPassphrase(wanted bool) (string, error) {
 	switch {
 	case err != nil:
 		return "", err
-	case answers[0] != answers[1]:
+	case setup.AsTyped(answers[0]) != setup.AsTyped(answers[1]):
 		return "", errors.New("the two passphrases differ, so nothing was written")
 	case answers[0] == "":
 		return "", errors.New("the passphrase is empty, so nothing was written")

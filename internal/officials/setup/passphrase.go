@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -32,6 +33,9 @@ const (
 // ErrWrongPassphrase means that a key has a passphrase, and another one was given.
 var ErrWrongPassphrase = errors.New("the passphrase is wrong")
 
+// AsTyped drops a file's byte-order mark. It also joins each accent to its letter, since keyboards differ in that.
+func AsTyped(passphrase string) string { return norm.NFC.String(strings.TrimPrefix(passphrase, "\ufeff")) }
+
 // lockKey returns the content of a .key file, which is plain if the passphrase is empty.
 func lockKey(key sig.PrivateKey, passphrase string) ([]byte, error) {
 	line := keyLine(secretKeyLabel, key.Seed())
@@ -41,8 +45,7 @@ func lockKey(key sig.PrivateKey, passphrase string) ([]byte, error) {
 	if _, err := plaintext.ToUTF8([]byte(passphrase)); err != nil { // nobody could type it again
 		return nil, errors.New("the passphrase is not UTF-8 text: save its file as UTF-8, or set the terminal to that")
 	}
-	// One keyboard types an accent as part of its letter, and another after it.
-	if passphrase = norm.NFC.String(passphrase); utf8.RuneCountInString(passphrase) < shortestPassphrase {
+	if passphrase = AsTyped(passphrase); utf8.RuneCountInString(passphrase) < shortestPassphrase {
 		return nil, fmt.Errorf("a passphrase needs at least %d characters, such as four words that you have drawn at random", shortestPassphrase)
 	}
 	recipient, err := age.NewScryptRecipient(passphrase)
@@ -70,12 +73,17 @@ func unlockKey(file []byte, ask func() (string, error)) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity, err := age.NewScryptIdentity(norm.NFC.String(passphrase))
-	if err != nil { // it is empty
-		return nil, ErrWrongPassphrase
+	var identities []age.Identity
+	// Release 0.11.0 locked keys with a file's byte-order mark too.
+	for _, form := range slices.Compact([]string{AsTyped(passphrase), norm.NFC.String(passphrase)}) {
+		identity, err := age.NewScryptIdentity(form)
+		if err != nil { // it is empty
+			return nil, ErrWrongPassphrase
+		}
+		identity.SetMaxWorkFactor(mostWork)
+		identities = append(identities, identity)
 	}
-	identity.SetMaxWorkFactor(mostWork)
-	plain, err := age.Decrypt(armor.NewReader(bytes.NewReader(text)), identity)
+	plain, err := age.Decrypt(armor.NewReader(bytes.NewReader(text)), identities...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, ErrWrongPassphrase
 	} else if err == nil {
@@ -133,5 +141,5 @@ func readOneLine(r io.Reader) (string, error) {
 			break
 		}
 	}
-	return strings.TrimPrefix(strings.TrimSuffix(string(line), "\r"), "\ufeff"), nil
+	return strings.TrimSuffix(string(line), "\r"), nil
 }

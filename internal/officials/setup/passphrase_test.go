@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"referendum/federation/federationtest"
@@ -48,7 +47,11 @@ func TestAPassphraseFromAWindowsFileCanBeTypedAgain(t *testing.T) {
 	key := federationtest.New(federationtest.Flat(1)).Organiser
 	_, err := lockKey(key, "gr\xfcne Wiese am Bach")
 	wantError(t, err, "not UTF-8")
-	if got := must.Get(readOneLine(strings.NewReader("\ufeffgrüne Wiese am Bach\r\n"))); got != "grüne Wiese am Bach" {
-		t.Errorf("a line with a byte-order mark is read as %q", got)
+	const words, marked = "grüne Wiese am Bach", "\ufeffgrüne Wiese am Bach"
+	// The second is locked with the mark, as release 0.11.0 did it.
+	for locked, typed := range map[string]string{marked: words, "\ufeff" + marked: marked} {
+		if _, err := unlockKey(must.Get(lockKey(key, locked)), func() (string, error) { return typed, nil }); err != nil {
+			t.Errorf("locked with %q, and opened with %q: %v", locked, typed, err)
+		}
 	}
 }
