@@ -63,6 +63,11 @@ var changedSinceTheLastRelease = []string{
 	"# ballotbox.readPulse",
 	// A follower's waiver passes only between servers. The stored ones are still read.
 	"# keeping.IsWaiver", "# replica.giveWaiver", "# replica.receiveWaiver", "AppendU64\t# replica.poll",
+	// A mandate may end with the mark of an accepted loss. One without it keeps its bytes.
+	"# keeping.readMandate",
+	// The messages of a refill pass only between servers. The last three are encoders of theirs: of equal layouts, only one is named.
+	"# keeper.Encode", "# keeper.readAnswer", "# keeper.Decode", "Version = 4\t# keeper", "messageVersion = 7\t# replica", "# replica.receiveFetch",
+	"# wire.AppendDuration", "# wire.AppendList", "# replica.header",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
