@@ -34,7 +34,9 @@ const (
 var ErrWrongPassphrase = errors.New("the passphrase is wrong")
 
 // AsTyped drops a file's byte-order mark. It also joins each accent to its letter, since keyboards differ in that.
-func AsTyped(passphrase string) string { return norm.NFC.String(strings.TrimPrefix(passphrase, "\ufeff")) }
+func AsTyped(passphrase string) string {
+	return norm.NFC.String(strings.TrimPrefix(passphrase, "\ufeff"))
+}
 
 // lockKey returns the content of a .key file, which is plain if the passphrase is empty.
 func lockKey(key sig.PrivateKey, passphrase string) ([]byte, error) {
