@@ -39,11 +39,25 @@ To let that operator run only one keeper would need four operators for six keepe
 
 | Way | Verdict |
 | --- | --- |
-| Every order after a known loss | Lost. Two dark keepers of six cannot hide an entry, and the seal would be marked for nothing |
 | Only if two copies may be among the skipped keepers | Lost. After an earlier order one keeper has the only copy, and the restored log knows nothing of that order |
-| If the skipped keepers could hold a note, with or without an order | Chosen. With up to four keepers that is any one, so a rebuilt office of a small federation needs `--accept-loss` for a keeper that is gone, and its seal has the mark although most often nothing is lost |
+| If the skipped keepers could hold a note by themselves, so not for two of six | Built first, and wrong. The other two that held the entry may have been restored with the office, which is why a start hears five |
+| Every order that stands in for a reading after a known loss | Chosen. A rebuilt office needs `--accept-loss` for a keeper that it waits for, and its seal has the mark although most often nothing is lost |
+
+A model that had not written the change lost receipts on real processes in four ways.
+
+| Way | Verdict |
+| --- | --- |
+| Plain orders for two of six, after an operator's restore | Fixed, as above (`TestRebuiltOfficeRefusesPlainOrdersForTwoOfSixKeepers`) |
+| One stale disk beside two empty ones passed for the office's old disk, so plain orders were taken | Fixed. For orders, only the known loss counts (`TestOneStaleDiskHidesNoKnownLoss`) |
+| A restart between the order and the election forgot the loss | Fixed. The disk says that it has lost data until the mark is applied (`TestRestartBeforeTheElectionForgetsNoLoss`) |
+| A list in which 0.11.0 had left out four of six keepers still holds after the upgrade | Open, and stated in the guarantees. A list does not say whether an order made it, and a vote that 0.11.0 began must go on |
 
 The mark is a byte in the mandate, so no entry can follow the loss without it. The state machine gets it as `Entry.AcceptsLoss`.
+
+## Seeds
+
+Seeds 730,001 to 735,000 were new. Each of `TestStormWithTheRestoreOfAnOperator`, `TestStormWithALiarUnderAnOrder` and `TestStormWithALiarBesideOldDisks` played those 5,000, and none lost or forked an entry. That was before the three fixes above.
+With the old rules put back, the first and the last fail at their default seeds. The model forgets two of six keepers at every step, and finds no loss in 1.8 million states without restores of the office, nor with them. It has no liars.
 
 ## Other costs
 

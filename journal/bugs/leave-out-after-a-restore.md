@@ -10,4 +10,4 @@
 
 **Tests.** `replica.TestRebuiltOfficeRefusesOrdersThatCouldDropEntries`, `TestOrdersThatCameEarlyDropNoEntries`, `TestOfficeThatAcceptsALossSaysSoInItsLogOnce`, `simulation.TestSealsNameATownThatHasAcceptedALoss` and `web.TestAnAcceptedLossShowsInTheResultsAboveItsTown`.
 
-**Cost.** With up to four keepers, any order at such a start needs the option and marks the seal. A restored office that hears no keeper with more than its disks cannot know of its loss, and still takes a plain order. Only towns' seals under manifest 7 have the mark. See [two-copies-at-every-size](../two-copies-at-every-size.md).
+**Cost.** Any order that ends such a start's wait needs the option and marks the seal. A restored office that hears no keeper with more than its disks cannot know of its loss, and still takes a plain order. Only towns' seals under manifest 7 have the mark. See [two-copies-at-every-size](../two-copies-at-every-size.md).

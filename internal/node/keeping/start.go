@@ -31,13 +31,6 @@ func (r Rule) IsReadAfterLoss(answered smallset.Set, allReplicas bool) bool {
 	return r.IsReadAtStart(r.withoutBlankOffices(answered), allReplicas)
 }
 
-// MayMissEntries reports whether an entry can have counted at none of the keepers that have answered and have their copies.
-// Only an order lets a start go on like that. An earlier order, of which this log knows nothing, may have left just those that it skips.
-func (r Rule) MayMissEntries(answered smallset.Set) bool {
-	r.Skipped, answered = 0, r.withoutBlankOffices(answered)
-	return !r.Panel.meetsEveryNote(r.LeftOut, answered, Shallow) || !r.allowsForReturns(answered, Shallow)
-}
-
 // ExcusedBeforeLists returns the office that a log with entries and without a list need not hear, if any.
 //
 // Releases up to 0.7.0 wrote no lists, and their towns may have no officials to give an order. So one keeper

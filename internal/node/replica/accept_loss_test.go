@@ -66,22 +66,65 @@ func TestOfficeThatAcceptsALossSaysSoInItsLogOnce(t *testing.T) {
 	}
 	g.leaveOutAll(holders, g.machines...)
 	g.expectRebuild(time.Second)
-	g.machines[g.leader()].Kill()
+	g.Run(time.Second)
+	g.restart()
 	if g.expectService(5 * time.Second); g.lossMarks() != 1 {
 		t.Errorf("%d entries say that a loss was accepted", g.lossMarks())
 	}
 }
 
-// Any entry is at three of six keepers or more, so the four that answer have it.
-func TestRebuiltOfficeTakesPlainOrdersForTwoOfSixKeepers(t *testing.T) {
-	g, keepers := newGroupOfSix(t, 1)
+func (g *group) expectPlainOrdersToBeRefused(keepers []*world.Machine) {
+	g.t.Helper()
 	g.refusesLoss = true
-	dark := slices.Concat(keepers[:2]...)
-	cutPower(dark...)
-	wipe(g.machines...)
-	g.expectStall(awaitsReading, 0, 1, 2)
-	g.leaveOutAll(dark, g.machines...)
-	if g.expectRebuild(time.Second); g.lossMarks() > 0 {
-		t.Error("the log says that a loss was accepted")
+	g.Run(10 * time.Second)
+	for office := range slices.Chunk(keepers, 3) {
+		if _, err := g.order(office[0], g.machines...); !errors.Is(err, replica.ErrMayLoseEntries) {
+			g.t.Fatalf("an order gives %v", err)
+		}
 	}
+	start(keepers...)
+	g.expectRebuild(5 * time.Second)
+}
+
+// Two of the four keepers that have the entry are restored with the office, and the other two are dark.
+func TestRebuiltOfficeRefusesPlainOrdersForTwoOfSixKeepers(t *testing.T) {
+	g, keepers := newGroupOfSix(t, 1)
+	own, dark := slices.Concat(keepers[:2]...), slices.Concat(keepers[2:4]...)
+	g.Run(15 * time.Second)
+	restore, mend := backUp(own...), g.sever(g.machines, slices.Concat(keepers[4:]...))
+	g.commit("saved")
+	cutPower(slices.Concat(g.machines, dark)...)
+	mend()
+	restore()
+	wipe(g.machines...)
+	g.expectPlainOrdersToBeRefused(dark)
+}
+
+// The one disk that is left was off when the entry counted, and so was the one keeper that answers.
+func TestOneStaleDiskHidesNoKnownLoss(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	g.Run(15 * time.Second)
+	off, holders := slices.Concat(g.machines[2:], g.keepers[:3]), g.keepers[3:]
+	cutPower(off...)
+	g.commit("saved")
+	cutPower(slices.Concat(g.machines[:2], holders)...)
+	wipe(g.machines[:2]...)
+	start(off...)
+	g.expectPlainOrdersToBeRefused(holders)
+}
+
+// The orders accept the loss, and the office loses its power before anybody stands.
+func TestRestartBeforeTheElectionForgetsNoLoss(t *testing.T) {
+	g, holders := rebuildWithoutTheLastCopies(t)
+	g.refusesLoss, g.Drop = false, func(e world.Event) bool { return raftMessage(e) != nil }
+	for i := range g.machines {
+		g.node(i).due = 0 // the orders let it be ready without the entry
+	}
+	for office := range slices.Chunk(holders, 3) {
+		_, _ = g.order(office[0], g.machines...)
+	}
+	g.Drop = nil
+	g.restart()
+	g.expectPlainOrdersToBeRefused(holders)
 }

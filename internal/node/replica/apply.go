@@ -28,7 +28,7 @@ func (r *Replica) applyNext() (size int) {
 	effect := r.machine.Judge(e)
 	r.applied, r.appliedTerm, e.Finding, e.Stored = e.Index, e.Term, nil, r.stored(e.Index)
 	r.machine.Apply(e, effect)
-	r.owesLossMark = r.owesLossMark && (!e.AcceptsLoss || e.Index <= r.readyGoal.Index)
+	r.settleLossMark(e)
 	r.took(Commit, examined.began)
 	r.saveEffect(r.log.head(e.Index), effect)
 	r.announce()

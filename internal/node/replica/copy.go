@@ -29,7 +29,7 @@ func (r *Replica) copyFrom(next uint64) {
 	}
 	r.alarm.cancel()
 	state := r.log.State()
-	state.Whole = true
+	state.Whole = !r.owesLossMark
 	r.log.SetState(state)
 	r.log.WhenDurable(r.finishRecovery)
 }

@@ -6,7 +6,7 @@ func init() {
 	plantedBugs = append(plantedBugs, []struct{ name, file, old, new, test string }{
 		{"a start ignores the keepers' entry", "recovery.go", "if r.panel.horizon.IsBeyond(r.recovery.goal)", "if false", "TestRebuildNeverGivesUp"},
 		{"a start does not wait for keepers", "recovery.go", "(!r.needsKeepers() ||", "(true ||", lostItsLog},
-		{"empty disks trust an empty keeper", "recovery.go", "return r.hasLostMajority() && (len", "return false && (len", "TestOfficeThatIsWipedWithAKeeperWaits"},
+		{"empty disks trust an empty keeper", "recovery.go", "if r.hasLostMajority() &&", "if false &&", "TestOfficeThatIsWipedWithAKeeperWaits"},
 		{"a keeper answers before its sync", "../keeper/keeper.go", "\tc.working = b\n", "_ = c.shelf.serve(b)\nc.state = c.shelf.state()\nk.answer(c, b)\nc.working = b\n", "TestKeeperAnswersOnlyAfter"},
 		{"a keeper waits for its own office", "raft.go", "r.keeper.Flush()", "if r.recovery == nil { r.keeper.Flush() }", "TestFederationComesBack"},
 		{"a replaced keeper says zero", "../keeper/first.go", "Known: c.Unused", "Known: true", "TestKeepersThatForget"},
@@ -23,7 +23,6 @@ func init() {
 		{"a left-out office gives the second copy", "../keeping/quorum.go", "return r.hasCopies(holders) &&", "r.LeftOut = LeftOut{}\nreturn r.hasCopies(holders) &&", "TestNoEntryRestsOnAKeeperOffice"},
 		{"a left-out keeper makes a majority", "../keeping/quorum.go", "holders&^list.Keepers", "holders", "TestNoEntryRestsOnAKeeperThat"},
 		{"a start skips a dark keeper", "../keeping/quorum.go", "heard = r.withoutBlankOffices(heard)", "heard = r.withoutBlankOffices(heard) | r.Panel[0]", "TestStartWaitsForADarkKeeper"},
-		{"two dark keepers of four can hide no entry", "../keeping/quorum.go", "(heard)).Len() > spare", "(heard)).Len() > spare+2", "TestRebuiltOfficeRefuses"},
 		{"a keeper is assured before it is refilled", "assure.go", "holds.Compare(s.doubt.sent) >= 0", "true", "TestRestoredKeeperIsNotAssured"},
 		{"a public key vouches for entries", "rebuild.go", "r.log.keys.Public &&", "false &&", "TestKeeperCannotForge"},
 	}...)

@@ -48,8 +48,10 @@ func (r *Replica) orderAdvice() string {
 	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
 		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
 	case r.wouldGoOnAfterOrders() && r.needsAcceptedLoss():
-		return ". This office has lost data, and those keepers may have the only copies of its last ballots, so have them started. " +
+		return ". This office has lost data, and those keepers may have the only copies of its last ballots, so have them started, on the disks that they had. " +
 			"Only if their disks are gone for good, see \"referendum leave-out --accept-loss\""
+	case r.wouldGoOnAfterOrders() && r.recovery != nil && r.blankKeepers() != 0:
+		return ". Have the silent ones started, and any empty one on the disks that it had. If that cannot be done in time, see \"referendum leave-out\""
 	case r.wouldGoOnAfterOrders():
 		return ". The wait ends once they answer. If one will not be back in time, see \"referendum leave-out\", which each such office needs"
 	case r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
