@@ -241,7 +241,10 @@ func TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed(t *testing.T) {
 			if passUntil(s, townCloses+50*time.Millisecond); last.Done || s.Seal(leaf, 0) != nil {
 				t.Fatal("the town does not wait for her")
 			}
-			each(s.Offices[leaf], func(m *world.Machine) { s.After(sec, m.Pause()) })
+			each(s.Offices[leaf], func(m *world.Machine) {
+				m.Turn(func() {}) // a leader dates a stall by its last turn, which must lie behind the closing time
+				s.After(sec, m.Pause())
+			})
 			if c.away != 0 {
 				last.Returns = c.away
 				last.Vanish()
