@@ -189,4 +189,5 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [waits-in-vain](waits-in-vain.md) | Noticing sooner that a rush has ended, and the default patience | Current |
 | [waiting-room](waiting-room.md) | A signed sheet of turns that any cache can serve, against the gate and an usher | Nearly doubles what a full office serves; the gate stays |
 | [slow-machines](slow-machines.md) | Why a full link stayed full, and how a replica gives way to the others on its machine | Current |
+| [refills](refills.md) | How catching up gives way to live traffic, and goes on after an election | Current |
 | [single-dials](single-dials.md) | How a waiting voter gets quieter within the way back | Current |
