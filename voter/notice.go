@@ -194,7 +194,7 @@ func (s *Session) dialForErrand() {
 	}
 	e.pace.note(s.now)
 	if e.dialAt = s.now + timing.DialWait; e.left == 0 {
-		e.dialAt = max(e.pace.next(s.random()), s.now+timing.RetryAfter)
+		e.dialAt = max(e.pace.next(false, s.random()), s.now+timing.RetryAfter)
 	}
 }
 

@@ -21,7 +21,7 @@ type pace struct {
 
 	// slackEnds is until when the office is sure not to close, whatever it knows of the search.
 	slackEnds time.Duration
-	// hardStops are when it closes regardless. They rest on this device's clock, and so can only shorten a pause.
+	// hardStops are when it closes regardless. They rest on this device's clock, and so only ever shorten a pause.
 	hardStops []time.Duration
 }
 
@@ -33,12 +33,20 @@ func (p *pace) note(now time.Duration) {
 	p.dials = append(p.dials[max(len(p.dials)+1-p.doors(), 0):], now)
 }
 
-// next returns when the dial after the last one is due.
-func (p *pace) next(luck uint64) time.Duration {
+// next returns when the dial after the last one is due. If a door has refused that, it has cost only one
+// first packet, and the pause grows more slowly, so that a short outage is soon over for the voter too.
+func (p *pace) next(refused bool, luck uint64) time.Duration {
 	last := p.dials[len(p.dials)-1]
-	search := last - p.since
-	pause := p.beforeHardStop(last, max(p.promised(last), min(search, timing.MostBackOff, p.slackEnds-last)))
-	return last + shorten(pause, luck)
+	grown := max((last-p.since)/3, timing.MostPause)
+	spare := grown
+	if p.office.Large { // whose crowd can fill any link
+		spare = last - p.since
+	}
+	pause := max(p.promised(last), min(spare, timing.MostBackOff, p.slackEnds-last))
+	if refused {
+		pause = min(pause, grown)
+	}
+	return last + shorten(p.beforeHardStop(last, pause), luck)
 }
 
 // shorten takes up to a third off a pause, so that those who failed together return apart.
@@ -74,6 +82,9 @@ func (p *pace) promised(last time.Duration) time.Duration {
 // lastRounds is how long before the earliest close the slack ends. It allows for two of the longest ways back.
 const lastRounds = 2 * timing.LongWait
 
+// farOff bounds the time to a close, so that no sum overflows however wrong a clock is.
+const farOff = 365 * 24 * time.Hour
+
 // newPace returns the pace of this visit's searches.
 func (s *Session) newPace() pace {
 	c, mixing := &s.config, &s.config.Manifest.Mixing
@@ -86,10 +97,14 @@ func (s *Session) newPace() pace {
 		return p
 	}
 	for _, referendum := range c.office().ReferendaOf(s.wanted()) {
-		closes := c.Manifest.Referenda[referendum].Closes
-		p.hardStops = append(p.hardStops, s.started+closes.Add(mixing.Overtime).Sub(c.Began))
+		closings := []time.Time{c.Manifest.Referenda[referendum].Closes}
 		if said, ok := c.heard.Closes[referendum]; ok { // the office knows of an extension, and of this clock's error
-			p.hardStops = append(p.hardStops, s.started+said.Add(mixing.Overtime-c.heard.Skew).Sub(c.Began))
+			closings = append(closings, said.Add(-c.heard.Skew))
+		}
+		for _, closing := range closings {
+			closes := s.started + min(max(closing.Sub(c.Began), -farOff), farOff)
+			// This visit may be on a second device, or have begun after last call.
+			p.slackEnds, p.hardStops = min(p.slackEnds, closes-lastRounds), append(p.hardStops, closes+mixing.Overtime)
 		}
 	}
 	return p

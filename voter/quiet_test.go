@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
 	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/voter"
@@ -35,6 +36,7 @@ type wait struct {
 	dead     int           // a replica that stays dark after that, or -1
 	lastCall time.Duration // before the closing time
 	hardStop time.Duration // into the visit, or 0 if that is far off
+	slow     time.Duration // by how much the device's clock is
 	before   func(*desk)   // what happened before the trouble, if anything
 	seed     byte
 }
@@ -47,7 +49,7 @@ func (w wait) play(until time.Duration) (dials, packets []time.Duration, joined 
 	manifest.Mixing.LastCall = w.lastCall
 	d.config.Manifest, d.config.Rand, d.effects = &manifest, rand.NewChaCha8([32]byte{w.seed}), nil
 	if w.hardStop > 0 {
-		d.config.Began = manifest.Referenda[rail].Closes.Add(manifest.Mixing.Overtime - w.hardStop)
+		d.config.Began = manifest.Referenda[rail].Closes.Add(manifest.Mixing.Overtime - w.hardStop - w.slow)
 	}
 	if d.visit(); w.before != nil {
 		w.before(d)
@@ -124,8 +126,8 @@ func TestTheLongerAVoterWaitsTheLessSheSends(t *testing.T) {
 		}{
 			{shortLastCall, nil, 35, 180},
 			{shortLastCall, holdsATicket, 35, 180},
-			{defaultLastCall, nil, 11, 50},
-			{defaultLastCall, holdsATicket, 11, 50},
+			{defaultLastCall, nil, 13, 55},
+			{defaultLastCall, holdsATicket, 13, 55},
 		} {
 			dials, packets, _ := wait{trouble: trouble, ends: time.Hour, lastCall: c.lastCall, before: c.before}.play(5 * time.Minute)
 			late, latePackets := countBetween(dials, time.Minute, time.Hour), countBetween(packets, time.Minute, time.Hour)
@@ -159,6 +161,39 @@ func TestNobodySleepsThroughTheHardStopOfAnOfficeThatHasRoom(t *testing.T) {
 		w.hardStop = 30*time.Second + time.Duration(rng.Int64N(int64(time.Minute)))
 		w.ends = w.hardStop - 8500*time.Millisecond - time.Duration(rng.Int64N(int64(10*time.Second)))
 		if _, _, joined := w.play(time.Hour); joined > w.hardStop-timing.Reach {
+			t.Fatalf("%+v: joined after %v", w, joined)
+		}
+	}
+}
+
+func TestASlowClockCostsNoVoteAtTheHardStop(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "slow-clock-sleeps-through-the-hard-stop", "joined after")
+	for seed := range byte(40) {
+		w := wait{trouble: hasNoLeader, ends: 91 * time.Second, hardStop: 100 * time.Second, slow: time.Minute, lastCall: shortLastCall, seed: seed}
+		if _, _, joined := w.play(time.Hour); joined > w.hardStop {
+			t.Fatalf("%+v: joined after %v", w, joined)
+		}
+	}
+}
+
+// She is on a second device, or has begun after last call.
+func TestAVoterWhoBeginsShortlyBeforeTheCloseKeepsToTheWayBack(t *testing.T) {
+	t.Parallel()
+	const ends, closes = 70 * time.Second, 90 * time.Second
+	for seed := range byte(20) {
+		w := wait{trouble: hasStopped, ends: ends, hardStop: closes + lanvale.Manifest.Mixing.Overtime, lastCall: defaultLastCall, seed: seed}
+		if _, _, joined := w.play(time.Hour); joined > closes {
+			t.Fatalf("%+v: joined after %v", w, joined)
+		}
+	}
+}
+
+func TestAVoterIsSoonBackAfterAShortTimeWithoutALeader(t *testing.T) {
+	t.Parallel()
+	for seed := range byte(20) {
+		w := wait{trouble: hasNoLeader, ends: 7 * time.Second, dead: -1, lastCall: defaultLastCall, seed: seed}
+		if _, _, joined := w.play(time.Hour); joined > w.ends+3*time.Second {
 			t.Fatalf("%+v: joined after %v", w, joined)
 		}
 	}
