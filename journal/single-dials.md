@@ -49,6 +49,18 @@ So single dials alone do not end every collapse. In both of the last two runs th
 
 **Halving the pauses before the hard stop** sent an office that stayed full up to 64% more dials than 0.11.0 did. Now a voter dials every 3 s for the last 8 s, and no oftener before.
 
+## What a check of the change found
+
+A model that had not written it ran real processes, and found three regressions.
+
+| Find | What became of it |
+| --- | --- |
+| A voter on a second device, or one who began after last call, took her office to be unable to close. She paused for 30 s through its closing time | Fixed: her long pauses also end two minutes before the closing time by her clock. `TestAVoterWhoBeginsShortlyBeforeTheCloseKeepsToTheWayBack` |
+| After an outage of 6 s the last voter had her receipt in 7.4 s, where it was 1.7 s. After one of 30 s that left a door dead, it was 49 s in place of 3 s | Eased: a pause was as long as the search, and is now a third of it after a refusal, and in a small office's long pauses. That costs about four dials in the first minute. `TestAVoterIsSoonBackAfterAShortTimeWithoutALeader` |
+| With clocks that were a minute slow, 7 of 24 voters missed an office that was back 9 s before its hard stop | **Open,** as *slow-clock-sleeps-through-the-hard-stop*. Without the time of day, only dials every 2 s for good would catch that, which is the bug. A refusal could carry the office's time, which would help wherever one door answers |
+
+The first table's counts moved by at most one dial with these changes.
+
 ## Overloaded offices
 
 `TestPausesLeaveNoOverloadedOfficeIdleBeforeItsHardStop` plays a fiftieth of two heavy scenarios against an office that takes voters at a fixed rate. It has no cost for a dial. Each cell has the voters who were taken, and the first packets.

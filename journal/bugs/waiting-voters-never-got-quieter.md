@@ -12,4 +12,4 @@
 
 **What failed on the way.** Pauses of up to a minute broke the demand that a voter of a large office with no dead door is always back within the way back. Halving the pauses before the hard stop sent a full office more dials than before.
 
-**Cost.** After more than 5 s without a leader, a voter is back within 9 s where it was 2 s, or within 30 s while her office cannot close yet. A crowd therefore returns thinly, and more of it lodges where it would have filled a run. After 30 s of silence, a voter whose round trip is over a second can wait for 90 s more at a small office too, but not in the two minutes before the earliest close.
+**Cost.** A voter was back within 2 s of any time without a leader. That is now a third of that time, up to 9 s, or up to 30 s while her office cannot close yet. A dead door doubles it. A voter with a wrong clock can miss an office that is back just before its hard stop, which is an open bug. A crowd therefore returns thinly, and more of it lodges where it would have filled a run. After 30 s of silence, a voter whose round trip is over a second can wait for 90 s more at a small office too, but not in the two minutes before the earliest close.
