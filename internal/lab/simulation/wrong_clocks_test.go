@@ -145,6 +145,28 @@ func TestATownThatStartsWithSlowClocksGoesByItsSixKeepers(t *testing.T) {
 	}
 }
 
+// After a power cut, the town and a keeper with the same slow time server are back long before the others.
+func TestTheFirstKeeperThatIsBackDoesNotSettleATownsTime(t *testing.T) {
+	t.Parallel()
+	const closes = 90 * sec
+	s := townWithKeepers(t, 6, hours{0, closes})
+	keepers := s.Manifest.Offices[leaf].Keepers
+	s.Pass(4 * sec)
+	for office := range s.Offices {
+		killOffice(s, office)
+	}
+	stepClocks(s, slices.Concat(s.Offices[leaf], s.Offices[keepers[5]]), -40*sec, 5*sec, day)
+	s.Pass(2 * sec)
+	restartOffices(s, leaf, keepers[5])
+	s.Pass(8 * sec)
+	restartOffices(s, keepers[:5]...)
+	late := addHonest(s, 40, closes+2*sec, closes+3*sec)
+	s.Pass(closes + 20*sec)
+	for _, v := range late {
+		expectRefusal(t, v, 0, protocol.Closed)
+	}
+}
+
 func TestAStatusGivesTheOfficesTimeBesideTheMachinesClock(t *testing.T) {
 	t.Parallel()
 	s := townWithKeepers(t, 2, hours{0, time.Minute})

@@ -40,7 +40,8 @@ func (r *Replica) Clock() (time.Time, bool) {
 		r.bearOut(verdict.Time)
 	}
 	r.agree(verdict.Time)
-	r.firmTime = verdict.Firm
+	// While a start waits for its keepers, the few that are up may share a time server with this office.
+	r.firmTime = verdict.Firm && (r.firmTime || r.recovery == nil)
 	return r.origin.Add(now), true
 }
 
