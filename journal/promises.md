@@ -148,7 +148,7 @@ A test stands here if its demand changed, oldest first. The rows of 0.9.0 and 0.
 | The line's script *the first who is back has the office wait* in `returns.txt` | The same commands, which now close at 69 s in place of 55 s. A copy in which voter 5 comes 3 s sooner still demands 55 s | The voter who is back now [bears out the lull](faint-signs.md#new-seeds-that-had-passed-before) that voter 5 has just ended, as the one does whose word serves 23 in village 21000532 | A model that had not written the change |
 | `TestWhatAVoterCosts`, with at most 92, 5.1 and 12.8 messages, and 3.3 and 3.9 syncs | The same runs, with 94, 7.1 and 14.7 messages, and 3.4 and 4 syncs | It is a budget, and [a ticket now waits for a majority](tickets.md#what-it-costs) | Nobody yet |
 | `guestbook.TestABookWithoutALeaderKeepsTheJoinOfAVoterWhomItsLogDoesNotEntitle`, `TestASlowLogCausesNoMessages` | `TestABookKeepsTheJoinOfAVoterWhomItsLogHasYetToEntitle`, which adds a follower that lags, and lets 4 s pass before it wants an unentitled join gone. The second leaves out the one note with which a door now sends each join | The first demanded that a follower drop the join at once, which [lost voters](bugs/cut-off-door-hid-its-voters.md) | Nobody yet |
-| Village 2005084 of `TestAVillageWaitsForAFewBehindAFailedProxy`, which was marked | The same run without its mark | It passes since doors send other messages. We did not trace why, and take it for chance | Nobody yet |
+| Village 2005084 of `TestAVillageWaitsForAFewBehindAFailedProxy`, which was marked | The same run, marked as it was in 0.11.0 | It passed by chance once doors sent other messages, and lost its mark. With the new pauses of voters it fails again, in the same way as in 0.11.0 | Nobody yet |
 
 ## Seed 102 at the desk
 

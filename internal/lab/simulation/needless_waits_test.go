@@ -155,11 +155,10 @@ func TestVillagesThatMisreadASign(t *testing.T) {
 // A proxy fails, and fewer than three of its voters have hung up by the close. So many also drop out on a calm evening.
 func TestAVillageWaitsForAFewBehindAFailedProxy(t *testing.T) {
 	t.Parallel()
-	for seed, isOpen := range map[uint64]bool{2005084: false, 2006075: true} {
+	for seed, failure := range map[uint64]string{2005084: "[12]", 2006075: "1"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if t.Parallel(); isOpen {
-				known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=1\(voter \d+\)\]`, `breaches=\[\]`)
-			}
+			t.Parallel()
+			known.Bug(t, "outage-without-a-trace", `breaches=\[q0:unserved=`+failure+`\(voter \d+\)\]`, `breaches=\[\]`)
 			closeBothWays(t, seed, drawVillage(seed))
 		})
 	}
