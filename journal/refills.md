@@ -61,11 +61,11 @@ Other work shared the machine in all these runs.
 | Case | Before | After |
 | --- | --- | --- |
 | The power cut, with voters who never back off | The first of the three towns' returned replicas recovered 64 s after the power. 1,963 of 17,010 were not served | With an early form of these changes, after 14 s. 1,128 of 16,923 were not served, so the voters' dials alone keep those links full |
-| The power cut, with voters who back off | The voters' change alone also served everybody | Everybody of 16,852 was served. The three towns had a majority back 6, 10 and 11 s after the power. The total came 61 s after the closing time, which is **worse** than the 44 s of the voters' change alone. Why was not traced |
+| The power cut, with voters who back off | The voters' change alone also served everybody | Everybody of 16,852 was served. The three towns had a majority back 6, 10 and 11 s after the power. The total came 61 s after the closing time, which is **worse** than the 44 s of the voters' change alone. An interruption that was reported at one town lasted until its hard stop, and was not traced further |
 | The same with 7,500 packets a second in place of 9,000, and another seed | An early form of the voters' change alone still collapsed | Everybody of 16,858 was served, and the total took 59 s. The towns had a majority back after 2, 2 and 19 s |
 | The keeper behind an uplink of 5 Mbit/s | No copy after 171 s, 180 MB sent for 27, six handovers | A copy after 96 s, 44 MB sent in all for 34, no handover. The line alone needs 54 s |
 
-Each cell is one run. Four other runs of the last case could not be set up, one of them with an emptied keeper. The machine was busy, and the log came too late or was too long for the script: voters had lodged, which takes more bytes.
+Each cell is one run. With two keepers, one of them emptied, and a closing time of 330 s in place of 220, the copy took 137 s and 94 MB for 28, with no handover. So that office's three replicas were sent their pieces one by one, which is still open. Five other runs of these two cases could not be set up. The machine was busy, and the log came too late or was too long for the script: voters had lodged, which takes more bytes.
 
 The target of 10 s for a town that lost its majority is not met. Nothing was run on many machines.
 

@@ -31,7 +31,8 @@ const (
 	needRelays
 	needDepth // as many keepers as an office needs that lacks a replica
 	needLinks // for its entries, which only a successor can try
-	needRoom  // on its machine's link
+	needRoom  // on its machine's link, and of use to a leader
+	needSpare // room on that link, which is all that a refill asks for
 )
 
 // A handover is what a replica last found out about its way to other offices.
@@ -191,5 +192,5 @@ func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
 		reaches = r.handover.reaches
 	}
-	return lacks, reaches.With(needRoom, r.handover.queue == 0 && !r.handover.isCutOff)
+	return lacks, reaches.With(needRoom, r.handover.queue == 0 && !r.handover.isCutOff).With(needSpare, r.handover.queue == 0)
 }

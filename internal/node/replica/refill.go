@@ -24,7 +24,7 @@ type refill struct {
 
 // noteQueues follows each of a peer's messages, which says whether its link has a queue, and each change of this machine's.
 func (r *Replica) noteQueues(p *peer) {
-	p.refill.budget.SetQueued(r.host.Now(), r.handover.queue > 0 || !p.reaches.Has(needRoom))
+	p.refill.budget.SetQueued(r.host.Now(), r.handover.queue > 0 || !p.reaches.Has(needSpare))
 }
 
 // canSpareKeepers reports whether a note would count without some keepers.

@@ -284,3 +284,15 @@ func TestQueueOfAnEarlierRefillHoldsNoLaterOneBack(t *testing.T) {
 	bringBack()
 	g.awaitBacklog(time.Second, away...)
 }
+
+// It has lacked its keepers, so it is no successor for a leader behind a queue. But it has no queue itself.
+func TestLeaderThatWasCutOffIsRefilledAtOnce(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	mend := g.machines[0].Isolate()
+	g.propose(0, "never counts")
+	g.await("a successor", 5*time.Second, func() bool { return g.leader() > 0 })
+	g.leaveBehind()
+	mend()
+	g.awaitBacklog(3*time.Second, g.machines[0])
+}
