@@ -182,7 +182,8 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Not yet |
 | About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Not yet |
 | The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Not yet |
-| `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Not yet |
+| `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Another model found the replacement justified. It noted that the promise "keepers never take the time forward" is now weaker, and found [two faults](bugs/slow-clocks-at-a-start.md) that this test cannot see |
+| `TestATownThatLiesAboutItsCloseLetsNoCountOut` | Its liars' report had no signature, and would now be ignored | They sign it | Another model found it as strict |
 | `web.TestARecordHasAllThatIsToBeCertified` | It demanded a zero under "Could not count", which [reads as a bound](bugs/outage-shows-only-at-its-town.md) | The same row with a dash | Not yet |
 | `monitor.TestItNamesATownThatHasFallenSilentBeforeTheDeadline` | It expected 50 more voters in a town where all 100 had voted | The same cases in a town of 10,000, and one in which few are left | Not yet |
 | `record.TestACertificateOfAnEarlierReleaseStandsUntilTheNext`, two tests of `vault`, the ends of CSV rows in the results' tests, and the second verifier's fixtures | They knew no certificate of version 4, no new columns and no named towns. Those of `vault` returned 35 paper voters of a town that had none | The same demands on the new forms, and with those 35 on the roll | Not yet |

@@ -16,8 +16,8 @@
 | Four keepers | Our first version. It left the bug in the federation of four in which it had been shown |
 | Most keepers, and at least three (kept) | To do harm, three or four offices must be wrong alike, and the town must restart meanwhile |
 
-A check by another model found that the first keeper to come back from a power cut could settle the slow time for good. No time is now firm until the start is over. It also showed that an office with three keepers stays slow while one of them is down, and raises no alarm. That is not mended.
+A check by another model found that the first keeper to come back from a power cut could settle the slow time for good. No time is now firm until the start is over. It found a worse fault too, which the fix had made: fast keepers overruled one restarted replica, and once that was elected it closed a town that had run all along. A replica that starts now takes the firm time of any peer. It also showed that an office with three keepers stays slow while one of them is down, and raises no alarm. That is not mended.
 
 **Cost.** That last case now closes a town early, where it did not. An office with one or two keepers is as late as before, so the bug remains in federations of two or three offices.
 
-**Tests.** `TestTheFirstKeeperThatIsBackDoesNotSettleATownsTime`, `TestATownThatStartsWithSlowClocksGoesByItsSixKeepers`, six cases of `clock.TestDecide`, and `TestAStatusGivesTheOfficesTimeBesideTheMachinesClock`.
+**Tests.** `replica.TestFastKeepersOverruleNoOfficeOfWhichOneReplicaHasRunOn`, `TestTheFirstKeeperThatIsBackDoesNotSettleATownsTime`, `TestATownThatStartsWithSlowClocksGoesByItsSixKeepers`, six cases of `clock.TestDecide`, and `TestAStatusGivesTheOfficesTimeBesideTheMachinesClock`.

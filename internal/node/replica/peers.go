@@ -204,8 +204,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
 		r.chase = chase{index: says.applied, since: r.host.Now()}
 	}
-	if from == r.status.Leader {
-		r.followLeader(p.clock, stamps.agreed)
+	if from == r.status.Leader || !r.firmTime {
+		r.followPeer(p.clock, stamps.agreed)
 	}
 	if (kind == kindBeat || kind == kindSyncing) && r.sitsOut(from) {
 		return in.Done()
