@@ -6,8 +6,8 @@
 
 **Cause.** The reader looked up each known heading, and so saw only the first column of a name.
 
-**Fix.** It now goes through the sheet's own columns. Each one that is headed as a count's progress must say that the count is finished, and two of one name are refused. That includes the names that programs give to a repeated column, such as `status.1` and `status_y`. Every other optional column of the officials' tables already had its check for repeats, or is under a check value.
+**Fix.** It now goes through the sheet's own columns. Each one that is headed as a count's progress must say that the count is finished, and two of one name are refused. That includes the names that programs give to a repeated column, such as `status.1`, `status_y` and `Table2.status`, the last of which a check by another model added. Every other optional column of the officials' tables already had its check for repeats, or is under a check value.
 
 **Cost.** None was measured.
 
-**Test.** Four rows in the table of `canvass/sheet_test.go`.
+**Test.** Seven rows in the table of `canvass/sheet_test.go`.

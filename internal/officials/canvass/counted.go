@@ -29,11 +29,12 @@ var finishedWords = []string{
 	"wahr", "ja", "ausgezählt", "ausgezaehlt", "definitiv", "vrai", "oui", "dépouillé", "définitif", "vero", "sì", "si", "scrutinato", "definitivo", //nolint:misspell // Italian
 }
 
-// notOfAHeading matches the joints in a heading, and what programs add to one that a sheet has twice, as in "status (2)" or "status_y".
-var notOfAHeading = regexp.MustCompile(`(?i)[_.][xy]$|\PL`)
+// notOfAHeading matches the joints in a heading, and what programs add to one that a sheet has twice,
+// as in "status (2)", "status_y" or "Table2.status". A percent sign stays, since "counted %" is another thing.
+var notOfAHeading = regexp.MustCompile(`(?i)^[^.]+\.\b([^\dxy])|[_.](?:x|y|left|right)$|[^\pL%]`)
 
 func isProgressHeading(heading string) bool {
-	heading = notOfAHeading.ReplaceAllString(norm.NFC.String(heading), "")
+	heading = notOfAHeading.ReplaceAllString(norm.NFC.String(heading), "$1")
 	return slices.ContainsFunc(progressHeadings, func(known string) bool { return strings.EqualFold(strings.ReplaceAll(known, "_", ""), heading) })
 }
 

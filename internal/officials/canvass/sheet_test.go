@@ -34,6 +34,9 @@ func TestAnAmbiguousSheetIsRefused(t *testing.T) {
 		"town,is_counted,received,yes,no,blank,is counted\nM0,yes,100,60,38,2,yes\n":         `two columns are called "is_counted"`,
 		"town,status,received,yes,no,blank,status.1\nM0,ok,100,60,38,2,counting\n":           "does not say that the count is finished",
 		"town,status_x,received,yes,no,blank,status_y\nM0,ok,100,60,38,2,counting\n":         "does not say that the count is finished",
+		"town,status,received,yes,no,blank,Tabelle2.status\nM0,ok,100,60,38,2,counting\n":    "does not say that the count is finished",
+		"town,status,received,yes,no,blank,status_right\nM0,ok,100,60,38,2,counting\n":       "does not say that the count is finished",
+		"town,Counted %,received,yes,no,blank\nM0,100,90,50,38,2\n":                          "<nil>",
 		"town,Ausgezählt,received,yes,no,blank\nM0,,100,60,38,2\n":                           "does not say that the count is finished",
 	} {
 		o, path := newVillages(), filepath.Join(t.TempDir(), "returns.csv")
