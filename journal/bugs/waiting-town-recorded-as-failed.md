@@ -10,6 +10,8 @@
 
 **Options that lost.** To excuse any objector while the embargo holds passes the script, but lets one lying replica of a dead town hold every count for seven days. To have the command refuse any town that says `embargoed` mends only the case in which officials reach that town.
 
-**Cost.** A refusal by the parent takes 20 s longer. A running town that has not closed is recorded as failed after a hearing of 5 s, where that was at once. If the leader has proposed the failure and its log then stalls for over 20 s, the entry can still follow the command's last look.
+**Cost.** A refusal by the parent takes 20 s longer. A running town that has not closed is recorded as failed after a hearing of 5 s, where that was at once.
 
-**Tests.** `TestWhatAParentHasMissedFailsNoTownThatWaits`, whose three cases all failed before, and `failure.TestOutcomeOutlastsEveryCopyOfARefusedDeclaration`.
+A check by another model showed that a failure which was in the log, and waited for keepers, could count after the command's last look. A replica now refuses only while its log has no entry that may yet count. If the only replica that refuses is cut off from such a leader, the command's word can still be wrong.
+
+**Tests.** `TestNoDeclarationIsRefusedWhileItsEntryMayYetCount`, `TestWhatAParentHasMissedFailsNoTownThatWaits`, whose three cases all failed before, and `failure.TestOutcomeOutlastsEveryCopyOfARefusedDeclaration`.

@@ -291,3 +291,29 @@ func TestTheAppealOfAFailedTownHoldsUpNoDeclaration(t *testing.T) {
 		t.Errorf("P cannot be recorded as failed: %v", err)
 	}
 }
+
+// The failure is in the parent's log, and waits for its keepers. The town is back before they are.
+func TestNoDeclarationIsRefusedWhileItsEntryMayYetCount(t *testing.T) {
+	t.Parallel()
+	s := newVoteInOvertime(t)
+	passUntil(s, heldCloses+50*time.Millisecond)
+	isStalled := func(e world.Event) bool {
+		return e.Machine.Office == heldParent && (e.Message == host.KindKeeper || e.Message == host.KindCopy)
+	}
+	s.Drop = isStalled
+	declareUnheard(s, leaf)
+	s.Pass(time.Second)
+	s.Drop = isStalled
+	for range 8 {
+		for _, m := range s.Offices[heldParent] {
+			if err := declareAt(s, m, leaf); strings.Contains(fmt.Sprint(err), "has not failed") {
+				t.Fatalf("the officials are told: %v", err)
+			}
+		}
+		s.Pass(time.Second / 4)
+	}
+	s.Drop = nil
+	if s.Pass(5 * time.Second); !recordedAsFailed(s, heldParent) {
+		t.Error("the failure was never in the log")
+	}
+}

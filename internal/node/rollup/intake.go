@@ -93,6 +93,8 @@ func (p *Parent) Declare(text []byte) error {
 		return api.ErrNotReady
 	}
 	switch atWork, known := p.AtWork(d); {
+	case atWork && p.log.HasUnapplied(): // a refusal is final, and one of those entries may record the failure
+		return fmt.Errorf("%w: %s is running, but this office's log has entries that do not count yet", api.ErrNotReady, p.m.Offices[d.Office].ID)
 	case atWork:
 		return d.InOvertime(p.m)
 	case p.hold(s, f) == nil:

@@ -17,6 +17,7 @@ type Log interface {
 	Propose(data []byte) error
 	Clock() (time.Time, bool)
 	LastAgreed() time.Time
+	HasUnapplied() bool
 }
 
 // A Parent is the state machine of an office with children. The first seal or
