@@ -78,8 +78,12 @@ No share fell. The additional packets are those before the hard stop.
 
 On eight cores `overload-at-close` served 85.5%. `checks/overload`, which needs twelve, served 32% and failed. Its processes got 7% of those cores, since other work and the host took 85%, so that run shows nothing either way.
 
+## The page's size
+
+The changes of this release took the page 2 kB over its limit of 850,000 bytes. The client is now built without inlining in package `wire`, which saves 9 kB. Doing that in `voter`, `federation` or the runtime made it larger, and in seven packages together it saved 3 kB. We did not time the parsers.
+
 ## Two tests that turn on luck
 
-`TestDoorsThatFailWithTheVotersNetworkHideNoBlackout` allows 45 s, and the rule can take a little more. It passes only if the first voter is back within about 0.6 s. In 0.11.0 its office closed a few milliseconds inside the limit. It failed while pauses were shortened by up to a quarter, and passes with the third that the rounds have always had.
+`TestDoorsThatFailWithTheVotersNetworkHideNoBlackout` allows 45 s, and the rule can take a little more. It passes only if the first voter is back within about 0.6 s. In 0.11.0 its office closed a few milliseconds inside the limit. It passed and failed as other changes shifted the seeds. Each witness within 4.2 s of a lull had moved the reported outage's end, and so the close. Now witnesses stop moving it once twenty more than are needed are back (`judgeLull`).
 
 The marked `TestStragglersAtABusyOfficeAddNoSecondWayBack` once passed, although its bug is still there. It now plays four outages.

@@ -82,7 +82,9 @@ func compile(c client) ([]byte, error) {
 	}
 	defer os.RemoveAll(scratch)
 	file := filepath.Join(scratch, "client.wasm")
-	build := goCommand("build", "-trimpath", "-buildvcs=false", "-tags="+c.tags, "-ldflags=-s -w -buildid=", "-o", file, "referendum/internal/web/page/client")
+	// Every parser calls the small functions of package wire. If those are not inlined, a client takes 9 kB less.
+	build := goCommand("build", "-trimpath", "-buildvcs=false", "-tags="+c.tags, "-gcflags=referendum/wire=-l",
+		"-ldflags=-s -w -buildid=", "-o", file, "referendum/internal/web/page/client")
 	if err := build.Run(); err != nil {
 		return nil, err
 	}
