@@ -4,9 +4,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 An entry describes the code of its time, and some of that is gone. [Lodging](../pool.md) replaced gatherings, final batches and the reserve of waiting voters. [One rule for lost time](../lost-time.md) replaced roll calls, [keepers](../keepers.md) replaced `vouch`, and [corrections](../corrections.md) now keep their cancellations.
 
+- [Abstentions won a plurality](abstentions-won-a-plurality.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
+- [A changed stamp passed both recounts, and later accused an honest office](altered-stamp-passed.md)
 - [An amendment moved a server back, or to an address that cannot work](amendment-moves-a-server-wrongly.md)
 - [An area of a valid vote was called withdrawn](an-area-of-a-valid-vote-was-called-withdrawn.md)
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
@@ -14,8 +16,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An archive passed with an older paper total](archive-passed-with-an-older-total.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
+- [The audit called a waiver a certificate](audit-called-a-waiver-a-certificate.md)
 - [The audit did not call an uncertified result provisional](audit-omitted-provisional.md)
 - [An audit's downloads cut each other off](audit-starves-its-own-downloads.md)
+- [Auditors held a town open until its hard stop](auditors-held-a-town-open.md)
 - [An overloaded leader spent its core on asking whom it awaits](awaited-line-takes-the-leader.md)
 - [A vote was called void while its paper was awaited](awaited-paper-was-called-withdrawn.md)
 - [A renewal that browsers refuse replaced a good certificate](bad-renewal-replaces-certificate.md)
@@ -23,13 +27,16 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A batch was chosen for one question, and spent all](batch-chosen-for-one-question.md)
 - [A result was binding while towns could still change it](binding-before-its-certificate.md)
 - [A blackout went unseen if a door failed with it](blackout-with-a-dead-door.md)
+- [Two broken routes, or one lone replica, held back the counts](broken-routes-held-every-count.md)
 - [A browser that was ended, or discarded a tab, lost its waiting vote](browser-lost-waiting-vote.md)
 - [A burst of runs shared a line that had turned slow](burst-on-a-line-that-has-turned-slow.md)
 - [Busy desks left the late orders unknown](busy-desks-left-late-orders-unknown.md)
 - [Voters who went home passed for an outage](called-off-gathering.md)
+- [A lying leader can count a run that it has called off](called-off-run-counts.md)
 - [A list of cancellations jammed a town on a thin line](cancel-list-jams-a-thin-office.md)
 - [A voter whose ballot crossed a cancellation waited in silence](cancelled-voter-waited-in-silence.md)
 - [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
+- [A candidate that had every vote waited for ever, and named nobody](candidate-with-every-vote-waits-for-ever.md)
 - [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
@@ -38,11 +45,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A client hung, hid what it knew, or gave wrong advice](client-hangs-or-misleads.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [One replica's leap of time lifted an embargo, and stopped a town](clock-leap-passes-for-time.md)
+- [A waiting vote's code could be read by the next user](code-in-waiting-browser.md)
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [An office that was restored from a cold backup went on without a reading](cold-backup-skips-the-reading.md)
 - [Contested envelopes filled the floor](contested-envelopes-filled-the-floor.md)
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
+- [A correction forgot the paper ballot of a mover whom her new town had cancelled](correction-forgot-a-movers-paper-ballot.md)
 - [Paper ballots that nobody should get, or count yet](correction-hands-out-barred-paper.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
@@ -56,6 +65,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Five ways past a correction's cancellations](corrections-that-nothing-insisted-on.md)
 - [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
 - [A town that was counting could be recorded as failed](counting-town-recorded-as-failed.md)
+- [A door that was cut off gave tickets that no seal showed](cut-off-door-hid-its-voters.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
@@ -75,6 +85,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader that was cut off called a withdrawn ballot held](deposed-leader-calls-a-ballot-held.md)
 - [`secrets destroy` lost notices, and the chance of a certificate](destroy-misses-notices-and-the-certificate.md)
 - [`secrets destroy` overlooked the vote that a correction replaced](destroy-overlooks-a-corrected-vote.md)
+- [`secrets destroy` passed although a recount had yet to reach the district](destroy-passed-an-undelivered-recount.md)
 - [`secrets destroy` took a damaged log for a short one](destroy-reads-past-a-damaged-log.md)
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
 - [`secrets destroy` took an old archive of a corrected vote](destroy-took-a-stale-replaced-archive.md)
@@ -104,6 +115,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A failover forgot voters who had just given up](failover-forgets-leavers.md)
 - [A new leader forgot an outage that its predecessor had seen](failover-forgets-served-voters-who-are-missing.md)
 - [A failover forgot voters who had hung up in a run](failover-forgets-who-left-a-run.md)
+- [Recording a withdrawn town as failed erased its withdrawal](failure-erases-a-withdrawal.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
@@ -119,10 +131,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
 - [A flood passed by naming credentials, or by not reading](flood-copies-the-roll.md)
+- [A voter said that a running replica was missing](follower-blames-a-running-replica.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [Another town's registration made a handler panic](foreign-cards-panic-the-handler.md)
 - [The log forked with one old disk in each office](fork-with-one-old-disk-in-each-office.md)
+- [A tab that was frozen as it was hidden kept its vote from the tab in view](frozen-tab-kept-its-lock.md)
 - [An idle office sent 12 Mbit/s to a keeper without room](full-keeper-is-fed-without-end.md)
 - [Keepers without room made an office change leaders without end](full-keepers-unseat-every-leader.md)
 - [Gaps in the new guards of corrections and withdrawals](gaps-in-the-guards-of-corrections.md)
@@ -155,14 +169,17 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
+- [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
 - [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
+- [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
+- [A leader that could open no new connection stalled its town](leader-that-cannot-dial.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Leads about bad input and sizes](leads-of-guards-and-stress.md)
 - [What was tried against the bugs that take a liar](leads-of-liars.md)
@@ -176,11 +193,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Leads on the close that were not fixed](leads-on-the-close.md)
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
+- [A rebuilt town took an order that lost its newest ballots](leave-out-after-a-restore.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
 - [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [A left-out keeper's old copy undid the ballots saved since the order](left-out-keeper-undoes-later-ballots.md)
 - [A resident whom another town has left out is refused](left-out-resident-could-not-be-admitted.md)
+- [A liar beside an old disk forked an office with two or four keepers](liar-forks-two-or-four-keepers.md)
 - [After a failover, one liar held a busy office](liar-holds-a-busy-office-after-a-failover.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
@@ -237,11 +256,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A plan of version 1 to 3 got a last call of 8 s](old-plans-get-a-last-call-of-8-s.md)
 - [Pages and files gave an old result as the latest](old-result-given-as-latest.md)
 - [A vote of 0.5.0 began anew on two empty disks](old-vote-begins-anew-on-empty-disks.md)
+- [A log that 0.11.0 had written under an order could not be copied](old-waivers-were-called-lies.md)
 - [After an upgrade, an interrupted voter never got her receipt](old-wallet-gets-no-receipt.md)
 - [A wallet of 0.7.0 was told "not known yet" after the seal](old-wallet-never-known.md)
 - [Older late orders accused a town](older-late-orders-accused-a-town.md)
 - [One sealed backup, or a prompt one, served nothing](one-backup-cannot-serve.md)
 - [One broken link to the leader](one-broken-link-to-the-leader.md)
+- [An office with two keepers saved at one of them without an order](one-copy-without-an-order.md)
 - [`cancel --list` handed out two paper ballots for one credential](one-credential-two-paper-ballots.md)
 - [One keeper office had the only copy of an entry](one-keeper-has-the-only-copy.md)
 - [One old disk did not end the wait](one-old-disk-does-not-end-the-wait.md)
@@ -249,6 +270,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [Orders, returns and withdrawals got through only by the leader's address](only-the-leader-took-errands.md)
 - [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)
 - [An order for one keeper also excused another](order-excuses-a-keeper-it-does-not-name.md)
@@ -262,6 +284,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An upgraded office called its keepers silent](other-release-is-called-silent.md)
 - [Other tables took the first of two columns](other-tables-took-the-first-of-two-columns.md)
 - [An outage showed a voter's town to the page's server](outage-showed-the-town.md)
+- [A result gave zero as the most who were kept out, after an outage](outage-shows-only-at-its-town.md)
 - [Commands succeeded though their output was lost](output-lost-with-status-0.md)
 - [Known faults that were read again, and left](overload-and-options-left-as-they-are.md)
 - [The floor of `overload-32` was lowered, and the office wasted its time](overload-floor.md)
@@ -275,6 +298,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [By default the page's server learned each voter's town](page-server-learns-the-town.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
 - [The page went by what it had stored](page-went-by-what-it-had-stored.md)
+- [The results and the monitor misstated the wait for a count](pages-misstate-the-wait-for-a-count.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A dead paper voter still got her ballots, and they stayed owed](paper-key-could-not-die.md)
@@ -285,6 +309,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The audit of a part gave paper figures that did not count](part-audit-gave-superseded-paper.md)
 - [An audit of a part passed without its parent](part-audit-passes.md)
 - [Voters on another network hid a blackout](partial-blackout.md)
+- [A passphrase from a Windows file locked an official out of her key](passphrase-from-a-windows-file.md)
 - [A pasted id gave a resident a second letter](pasted-id-gets-a-second-letter.md)
 - [A path that carried less than 1,280 bytes stopped every run](path-below-1280-bytes.md)
 - [Paula D'Angelo passed for Paul A. D'Angelo](paula-passes-for-paul-a-dangelo.md)
@@ -293,28 +318,32 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A rebuilt town began an empty log although a keeper had all of it](plain-init-of-a-parent-hides-the-log.md)
 - [Asking who was replaced filled a thin line](polls-jam-a-thin-office.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
+- [The public results showed the password of the office's proxy](proxy-password-was-published.md)
 - [A punctual voter lost her notice](punctual-voter-loses-her-notice.md)
 - [Punctual voters were dated late, or given a false reason](punctual-voters-dated-late.md)
+- [The last ticket decided whether a voter was punctual](punctual-was-decided-by-the-last-ticket.md)
+- [A quotation mark let a formula into a CSV file](quotation-mark-hid-a-formula.md)
 - [A message could leave before its flush](raft-overtakes-a-backlog.md)
 - [About one random close in 500 stranded voters](rare-closes.md)
 - [`init` recorded nothing beside read-only keys](read-only-keys-record-nothing.md)
 - [Readers gave up on a moved office](readers-gave-up-on-a-moved-office.md)
 - [Readers of a seal shut voters out](readers-hold-the-close.md)
 - [Readers missed a withdrawal](readers-missed-a-withdrawal.md)
+- [Four readers took what they could not read for nothing, or for the latest](readers-take-the-unread-for-nothing.md)
 - [Replicas answered before they had caught up](ready-before-catching-up.md)
 - [A city with many paper voters never got its record](record-never-finishes.md)
 - [A decisive recount under the floor was refused near the quorum](recount-under-the-floor-forgot-the-quorum.md)
 - [`recover` mixed a second list, and decrypted a second sum](recover-acts-twice.md)
 - [On a slow line, `recover` denied that the office had taken its share](recover-denies-its-own-success.md)
 - [`recover` failed when the holders were off](recover-times-out.md)
+- [After a power cut, recovery waited behind refills and repeats](recovery-waits-behind-refills.md)
+- [A refill that took over 30 s never ended](refill-never-ends.md)
 - [A keeper with a long uncounted tail was never refilled by its peers](refill-never-gets-past-a-known-piece.md)
 - [A refill stalled a replica that said it was well](refill-stalls-a-returning-replica.md)
+- [A refusal printed an official's key](refusal-printed-a-key.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
 - [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
-- [A waiting vote's code could be read by the next user](code-in-waiting-browser.md)
-- [A lying leader can count a run that it has called off](called-off-run-counts.md)
-- [A lying replica and a voter can cast a copy of a stranger's ballot](strangers-ballot-is-copied.md)
 - [A lying office could drop a reinstated voter's held ballot](reinstated-ballot-is-dropped.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)
@@ -332,12 +361,15 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office could make up a batch from its own reserve](reserve-as-company.md)
 - [A holder's restart revived an extension that was never carried out](restart-revives-an-intent.md)
 - [A restart missed voters who had said goodbye](restart-says-cut-short.md)
+- [A start skipped the only keepers that had an entry](restart-skips-the-only-copies.md)
+- [A new leader took served voters for lost ones](restart-took-served-voters-for-lost.md)
 - [A restored district briefly served a superseded certificate](restored-district-serves-old-total.md)
 - [A restored office went on without saved ballots](restored-office-goes-on.md)
 - [A `roll.served` from a backup allowed a correction that undid cancellations](restored-record-of-a-roll.md)
 - [On a slow line, `results` said that a sound office could not take votes](results-call-a-sound-office-stopped.md)
 - [The results said what was not so of paper ballots](results-misworded-paper.md)
 - [A resumed archive accused an honest district](resumed-archive-accused-the-district.md)
+- [Both recounts passed a return with more ballots than its town's log allows](return-escaped-its-log.md)
 - [A keeper that is back cannot replace the last one](returned-keeper-cannot-replace-the-last.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
@@ -353,6 +385,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
 - [A keeper's second outage unseated a sound leader](second-outage-unseats-the-leader.md)
+- [A second column `status` was ignored, and an unfinished count was filed](second-status-column.md)
 - [An office saw an outage, and closed all the same](seen-outage-is-not-made-up.md)
 - [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
 - [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
@@ -364,7 +397,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [A silent office passed for closed](silence-passed-for-closed.md)
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
+- [A silent proxy used up the monitor's files](silent-proxy-used-up-all-files.md)
 - [A town that was switched off hid its withdrawal](silent-town-hid-its-withdrawal.md)
+- [A town that started with slow clocks counted latecomers, and one with clocks set back took no return](slow-clocks-at-a-start.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Slow devices pass for a full network](slow-devices-pass-for-a-full-network.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
@@ -391,6 +426,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A stolen desk key ended a whole roll's online vote](stolen-desk-key.md)
 - [A replica that stopped could drop its last messages](stop-drops-its-last-messages.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
+- [A storm with a fixed seed ran in two ways](storm-ran-in-two-ways.md)
+- [A lying replica and a voter can cast a copy of a stranger's ballot](strangers-ballot-is-copied.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
 - [A stuck recount beat the officials' later word](stuck-recount-beat-a-later-word.md)
 - [A change of host showed a ballot, and a host could never recount](subtraction-across-hosts.md)
@@ -402,9 +439,11 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A voter on a thin line could not verify her ballot](thin-line-cannot-verify.md)
 - [A voter on a thin line lost her extra time with her connection](thin-line-loses-its-time.md)
 - [A voter on a thin line never got long keys](thin-line-never-gets-long-keys.md)
+- [Long receipts never got through a thin line](thin-line-never-got-its-receipts.md)
 - [After a silence, a voter never dialled one of three replicas again](third-replica-never-dialled.md)
 - [A third rival was dropped](third-rival-was-dropped.md)
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
+- [Each tool judged by itself whether a tie-break was needed](tie-break-is-judged-in-four-places.md)
 - [A town that had not heard of a replacement took the old key's orders](town-takes-a-replaced-officials-order.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A member of the final run was not awaited past a second dead replica](two-dead-doors-in-the-final-run.md)
@@ -440,6 +479,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office closed while its voters' network was down](voters-network-down.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A town that waited for its keepers passed for lost](waiting-town-passed-for-lost.md)
+- [A town that only waited for the embargo was recorded as failed](waiting-town-recorded-as-failed.md)
+- [Waiting voters never got quieter](waiting-voters-never-got-quieter.md)
 - [A stalled log, disk or client held a replica up without end](waits-without-end.md)
 - [Devices that woke one after another held a calm office](waking-devices-hold-an-office.md)
 - [Each reader of `/all.*` had megabytes of its own](whole-files-fill-memory.md)
