@@ -125,7 +125,10 @@ func (s *Simulation) addMachine(id federation.ReplicaID) *world.Machine {
 		return node, nil
 	})
 	m.Stopped = func(err error) {
-		if err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged) {
+		switch {
+		case errors.Is(err, replica.ErrOutdated) && m.MayBeOutdated(): // a server opens such a replica anew
+			m.Start()
+		case err != nil && !errors.Is(err, world.ErrDisk) && !errors.Is(err, disklog.ErrDamaged):
 			s.violate(ErrStopped, "%s: %v", s.Manifest.ReplicaName(id), err)
 		}
 	}
