@@ -8,6 +8,7 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -15,7 +16,7 @@ import (
 type leaveOutCmd struct {
 	Keeper     string `arg:"" help:"The keeper that is gone for good."`
 	Office     string `required:"" placeholder:"ID" help:"The office that waits for it."`
-	AcceptLoss bool   `help:"Go on after a restore or a rebuild although only that keeper may have the last ballots. The seal then says so."`
+	AcceptLoss bool   `help:"Go on after a restore or a rebuild although only that keeper may have the last ballots. A town's seal then says so, unless its manifest is older than version 7."`
 	signing
 	errand
 }
@@ -55,8 +56,15 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	if err := client.LeaveOut(ctx, order); err != nil {
 		return c.explain(err)
 	}
-	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
+	c.confirm(m, office)
 	return nil
+}
+
+func (c *leaveOutCmd) confirm(m *federation.Manifest, office int) {
+	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
+	if canMark := record.NamesTowns(m) && m.Offices[office].Municipal(); c.AcceptLoss && !canMark {
+		fmt.Fprintln(stdout, "No seal or result of this vote will show that a loss was accepted there. Put that in the minutes, and tell the auditors.")
+	}
 }
 
 func (c *leaveOutCmd) explain(err error) error {

@@ -72,3 +72,21 @@ func orderLeaveOut(t *testing.T, f *federationtest.Federation, office, gone int)
 		}
 	}
 }
+
+func TestLeaveOutSaysWhereAnAcceptedLossLeavesNoMark(t *testing.T) {
+	for _, c := range []struct {
+		version                int
+		atTop, accepts, noMark bool
+	}{{7, false, true, false}, {7, true, true, true}, {6, false, true, true}, {6, false, false, false}} {
+		spec := federationtest.Flat(40, 40)
+		spec.Version = c.version
+		m, office := federationtest.New(spec).Manifest, 0
+		if c.atTop {
+			office = m.Top
+		}
+		printed := printedBy(t, func() { (&leaveOutCmd{AcceptLoss: c.accepts}).confirm(m, office) })
+		if strings.Contains(printed, "No seal or result") != c.noMark {
+			t.Errorf("%+v: it says %q", c, printed)
+		}
+	}
+}
