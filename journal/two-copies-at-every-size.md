@@ -50,7 +50,7 @@ A model that had not written the change lost receipts on real processes in four 
 | Plain orders for two of six, after an operator's restore | Fixed, as above (`TestRebuiltOfficeRefusesPlainOrdersForTwoOfSixKeepers`) |
 | One stale disk beside two empty ones passed for the office's old disk, so plain orders were taken | Fixed. For orders, only the known loss counts (`TestOneStaleDiskHidesNoKnownLoss`) |
 | A restart between the order and the election forgot the loss | Fixed. The disk says that it has lost data until the mark is applied (`TestRestartBeforeTheElectionForgetsNoLoss`) |
-| A list in which 0.11.0 had left out four of six keepers still holds after the upgrade | Open, and stated in the guarantees. A list does not say whether an order made it, and a vote that 0.11.0 began must go on |
+| A list in which 0.11.0 had left out four of six keepers still holds after the upgrade | [Fixed](bugs/short-list-outlived-the-upgrade.md). Such a list counts only once orders have confirmed it |
 
 The mark is a byte in the mandate, so no entry can follow the loss without it. The state machine gets it as `Entry.AcceptsLoss`.
 

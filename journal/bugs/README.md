@@ -194,6 +194,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader whose time source leapt ahead closed its town's vote](leap-of-one-time-source.md)
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [A rebuilt town took an order that lost its newest ballots](leave-out-after-a-restore.md)
+- [`leave-out` and the status said what was not so](leave-out-confirmed-what-was-not-so.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
 - [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
@@ -214,6 +215,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [An outage that swallowed a run's receipts left no trace](lost-receipts-leave-no-trace.md)
 - [A lost town blocked a sound town's correction](lost-town-blocked-a-correction.md)
+- [A leader that lacked only a waiver handed over, which ended the order](lost-waivers-unseated-the-leader.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
 - [A lying keeper ended each election of a restored office](lying-keeper-ends-each-election.md)
 - [A mark excused any failure beside the one that it named](mark-excuses-any-failure.md)
@@ -394,11 +396,13 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A counter-proposal was filed with the initiative's figures](sheet-files-another-questions-figures.md)
 - [A short cut of the voters lost some of them](short-cut-loses-voters.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
+- [A vote that 0.11.0 began went on at too few keepers, with no order](short-list-outlived-the-upgrade.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [A silent office passed for closed](silence-passed-for-closed.md)
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
 - [A silent proxy used up the monitor's files](silent-proxy-used-up-all-files.md)
 - [A town that was switched off hid its withdrawal](silent-town-hid-its-withdrawal.md)
+- [The simulation blamed a replica that a wrong clock had made start anew](simulation-blamed-an-outdated-replica.md)
 - [A town that started with slow clocks counted latecomers, and one with clocks set back took no return](slow-clocks-at-a-start.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Slow devices pass for a full network](slow-devices-pass-for-a-full-network.md)

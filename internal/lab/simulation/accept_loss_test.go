@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
@@ -49,5 +50,16 @@ func TestSealsNameATownThatHasAcceptedALoss(t *testing.T) {
 		if seal := s.Seal(office, 0); seal != nil && !slices.Equal(seal.LossAt, want) || seal == nil && want != nil {
 			t.Errorf("the seal of office %d is %+v", office, seal)
 		}
+	}
+}
+
+// The keepers that an order gave up are back, and have recorded a batch that the town's log lacks. A forged batch stands in for the lost one.
+func TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost(t *testing.T) {
+	known.Bug(t, "accepted-loss-stops-the-seal", "the town has no seal")
+	f := newForgedPool(t)
+	f.getsMixed(f.s.Keys(leaf), placesFrom(0, poolBatch), heldHolders...)
+	addPoolVoters(f.s, poolVoters)
+	if passUntil(f.s, heldCloses+overtime+time.Minute); f.s.Seal(leaf, 0) == nil {
+		t.Error("the town has no seal")
 	}
 }

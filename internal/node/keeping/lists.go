@@ -8,14 +8,28 @@ import (
 )
 
 // An Absence names the keeper offices and the single keepers that an office does without.
-type Absence struct{ Offices, Keepers smallset.Set }
+type Absence struct {
+	Offices, Keepers smallset.Set
+	// ByOrder is set only where the list could otherwise be one that silence has made too short; see [Panel.mayRestOnSilence].
+	ByOrder bool
+}
+
+const byOrderBit = 7 // of the byte that has the offices
 
 func (a Absence) append(b []byte) []byte {
-	return wire.AppendU32(wire.AppendU8(b, int(a.Offices)), int(a.Keepers))
+	return wire.AppendU32(wire.AppendU8(b, int(a.Offices.With(byOrderBit, a.ByOrder))), int(a.Keepers))
 }
 
 func readAbsence(in *wire.Reader) Absence {
-	return Absence{Offices: smallset.Set(in.U8()), Keepers: smallset.Set(in.U32())}
+	offices := smallset.Set(in.U8())
+	return Absence{Offices: offices.With(byOrderBit, false), Keepers: smallset.Set(in.U32()), ByOrder: offices.Has(byOrderBit)}
+}
+
+// mayRestOnSilence reports whether a list leaves fewer than [Panel.fewestCopies] offices, and could be one that release 0.11.0
+// wrote without an order. That release let silence leave out one of two keepers, or four of six.
+func (p Panel) mayRestOnSilence(list Absence) bool {
+	out := list.Offices.Len()
+	return !list.ByOrder && out > max(0, len(p)-p.fewestCopies()) && out <= max(len(p)/2, len(p)-copies)
 }
 
 const (
@@ -92,8 +106,8 @@ func leftOutBy(a, b Absence, hasList bool) LeftOut {
 	return LeftOut{
 		Last:     a,
 		Before:   b,
-		InEither: Absence{a.Offices | b.Offices, a.Keepers | b.Keepers},
-		InBoth:   Absence{a.Offices & b.Offices, a.Keepers & b.Keepers},
+		InEither: Absence{Offices: a.Offices | b.Offices, Keepers: a.Keepers | b.Keepers},
+		InBoth:   Absence{Offices: a.Offices & b.Offices, Keepers: a.Keepers & b.Keepers},
 		HasList:  hasList,
 	}
 }
@@ -115,7 +129,7 @@ func ReadLeftOut(in *wire.Reader) LeftOut {
 	return leftOutBy(readAbsence(in), readAbsence(in), in.Bool())
 }
 
-// Attendance is what a leader has seen of its keepers. Each set but the last holds keepers.
+// Attendance is what a leader has seen of its keepers. Each set but Ordered holds keepers.
 type Attendance struct {
 	Answered smallset.Set // they hold a note of this term
 	Current  smallset.Set // they owe no answer, and hold the last list by a note of this term
@@ -125,6 +139,8 @@ type Attendance struct {
 	PresentForOffice smallset.Set
 	// Ordered holds offices: those that the officials have ordered to be left out.
 	Ordered smallset.Set
+	// DoubtsLists is as in [Rule].
+	DoubtsLists bool
 }
 
 // A ListStep is what a leader does next about its lists.
@@ -147,6 +163,7 @@ func (p Panel) NextList(l Lists, seen Attendance) (Absence, ListStep) {
 	}
 	next := Absence{Offices: p.absentOffices(last.Offices, seen)}
 	next.Keepers = p.absentKeepers(last.Keepers, next.Offices, seen)
+	next.ByOrder = seen.DoubtsLists && p.mayRestOnSilence(next) && (!p.mayRestOnSilence(last) || next.Offices&^seen.Ordered == 0)
 	switch {
 	case next != last:
 		return next, ChangeList

@@ -28,6 +28,14 @@ type Rule struct {
 	AfterLoss bool
 	// Waived holds the offices whose reports the followers do without: see [Waiver].
 	Waived smallset.Set
+	// DoubtsLists says that release 0.11.0 may have written the log's lists.
+	DoubtsLists bool
+}
+
+// RestsOnSilence reports whether the lists leave too few copies, and no order is known to stand behind them.
+// A note and a reading then also need as many offices as if nobody were left out.
+func (r Rule) RestsOnSilence() bool {
+	return r.DoubtsLists && (r.Panel.mayRestOnSilence(r.LeftOut.Last) || r.Panel.mayRestOnSilence(r.LeftOut.Before))
 }
 
 // RuleFor returns the rule for a log with the given lists.
@@ -45,7 +53,11 @@ func (r Rule) IsWritten(holders smallset.Set, d Depth) bool {
 // and not as many as are spare. Only an order lowers the demand, and only by the silent or late offices that it names.
 func (r Rule) hasCopies(holders smallset.Set) bool {
 	holding, givenUp := r.Panel.MajorityOffices(holders), r.Panel.MajorityOffices(r.Silent|r.Late)&r.Skipped
-	for _, list := range []Absence{r.LeftOut.Last, r.LeftOut.Before, r.LeftOut.InEither} {
+	lists := []Absence{r.LeftOut.Last, r.LeftOut.Before, r.LeftOut.InEither, {}}
+	if !r.RestsOnSilence() {
+		lists = lists[:3]
+	}
+	for _, list := range lists {
 		countedOn := r.Panel.Offices() &^ list.Offices &^ givenUp
 		if needed := max(r.Panel.fewestCopies(), copies+Spare(countedOn)); (holding & countedOn).Len() < min(needed, countedOn.Len()) {
 			return false
@@ -112,7 +124,7 @@ func (p Panel) isWrittenBy(list Absence, holders smallset.Set, d Depth) bool {
 // IsRead reports whether some keepers, between them, know of every note that was written, even if one operator has restored its own.
 func (r Rule) IsRead(heard smallset.Set, d Depth) bool {
 	heard = r.withoutBlankOffices(heard)
-	if !r.allowsForReturns(heard, d) {
+	if !r.allowsForReturns(heard, d) || r.RestsOnSilence() && !r.Panel.outlastsAnOperator(LeftOut{}.without(r.Skipped), heard) {
 		return false
 	}
 	isRead := func(out LeftOut) bool {

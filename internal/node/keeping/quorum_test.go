@@ -132,7 +132,7 @@ func TestEveryReadingMeetsEveryNoteInEnoughOffices(t *testing.T) {
 	}
 	for offices := 1; offices <= federation.MaxKeepers; offices++ {
 		p, all := picture(strings.Repeat("xxx ", offices))
-		anyList := func() Absence { return Absence{some(offices, 0.2), some(all.Len(), 0.25)} }
+		anyList := func() Absence { return Absence{Offices: some(offices, 0.2), Keepers: some(all.Len(), 0.25)} }
 		met := 0
 		for range 30_000 {
 			shared, writers, readers := anyList(), some(all.Len(), 0.75), some(all.Len(), 0.75)

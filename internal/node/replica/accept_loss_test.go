@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
 )
@@ -127,4 +129,71 @@ func TestRestartBeforeTheElectionForgetsNoLoss(t *testing.T) {
 	g.Drop = nil
 	g.restart()
 	g.expectPlainOrdersToBeRefused(holders)
+}
+
+func TestRebuiltOfficeSaysThatAnEmptyKeeperEndsNoWait(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("saved")
+	g.Run(15 * time.Second)
+	wipe(slices.Concat(g.machines, g.keepers[:3])...)
+	g.expectStall(`not on empty ones. If those disks are gone for good, see "referendum leave-out --accept-loss". It may take an order for each of [M1]`, 0, 1, 2)
+	g.leaveOut(g.keepers[0], g.machines...)
+	g.expectRebuild(time.Second)
+}
+
+// TestStormWithOrdersAfterAKnownLoss empties the office's disks, or all but a stale one, while some keepers are dark, and may restore its operator's keepers.
+// One keeper may have been left out before. Plain orders must lose nothing, and any that accept a loss must leave the mark.
+func TestStormWithOrdersAfterAKnownLoss(t *testing.T) {
+	federations := []*federationtest.Federation{sixKeepers, twoKeeperOffices, sixKeepers, federations[3], sixKeepers, fourKeeperOffices}
+	shareOfSeeds(5).Each(t, func(t *testing.T, seed uint64) {
+		g := newGroupIn(t, seed, federations[seed%uint64(len(federations))])
+		keepers := slices.Collect(slices.Chunk(g.keepers, 3))
+		g.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+		own := max(1, federation.MostOwnKeepers*len(keepers)/federation.MaxKeepers)
+		g.commit("a")
+		if len(keepers) > 2 && g.Chance(0.5) {
+			cutPower(keepers[len(keepers)-1]...)
+			g.keepBusy(5 * time.Second)
+		}
+		g.Run(15 * time.Second)
+		restore, safe := backUp(slices.Concat(keepers[:own]...)...), len(g.committed)
+		stale := g.machines[:g.Rand.IntN(2)]
+		cutPower(stale...)
+		_, mend := g.severSome(keepers[own:])
+		g.keepBusy(g.Between(200*time.Millisecond, 5*time.Second))
+		cutPower(g.machines...)
+		mend()
+		start(g.keepers...)
+		if g.Chance(0.5) {
+			restore()
+		}
+		dark := slices.DeleteFunc(slices.Clone(keepers[own:]), func([]*world.Machine) bool { return g.Chance(0.5) })
+		cutPower(slices.Concat(dark...)...)
+		wipe(g.machines[len(stale):]...)
+		start(g.machines...)
+		g.Run(g.Between(0, 10*time.Second))
+
+		orderAll := func() {
+			for _, office := range dark {
+				_, _ = g.order(office[0], g.machines...)
+			}
+		}
+		g.refusesLoss = true
+		if orderAll(); g.lossMarks() > 0 {
+			t.Fatal("plain orders have left a mark")
+		}
+		if g.Run(5 * time.Second); !g.says("--accept-loss") || g.Chance(0.3) {
+			start(g.keepers...)
+			g.expectRebuild(10 * time.Second)
+			return
+		}
+		g.refusesLoss, g.committed = false, g.committed[:safe]
+		for i := range g.machines {
+			g.node(i).due = 0 // the orders let it be ready without the last entries
+		}
+		orderAll()
+		if g.expectRebuild(5 * time.Second); g.lossMarks() != 1 {
+			t.Errorf("%d entries say that a loss was accepted", g.lossMarks())
+		}
+	})
 }

@@ -49,6 +49,7 @@ type group struct {
 	liarHidesEntries bool
 	ordered          bool    // the officials have given an order to leave out a keeper
 	refusesLoss      bool    // their orders accept no loss
+	acceptsLoss      bool    // they accept one before the office has refused any
 	clockless        bool    // processes that start from now on take the time for 1970
 	errs             []error // with which processes stopped
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/smallset"
 	"referendum/internal/lab/known"
@@ -170,13 +171,8 @@ func TestLostWaiverStallsNoOrder(t *testing.T) {
 	cutPower(g.keepers[3:]...)
 	g.propose(0, "b")
 	g.Drop = isWaiver
-	g.Run(5 * time.Second)
-	g.ordered = true
-	for i, m := range g.machines {
-		m.Turn(func() { _, _ = g.node(i).LeaveOut(g.keepers[3].ID.Office, g.node(i).Occasion(), false) })
-	}
-	if g.Run(timing.Heartbeat); g.isCommitted("b") {
-		t.Fatal("the order has had an effect without a waiver")
+	if done, err := g.order(g.keepers[3], g.machines...); done || err != nil || g.isCommitted("b") {
+		t.Fatalf("the order has had an effect without a waiver; error: %v", err)
 	}
 	g.Drop = nil
 	g.await("the commit", 2*time.Second, func() bool { return g.isCommitted("b") })
@@ -310,6 +306,34 @@ func TestLiarForksNothingBesideAKeeperOnAnOldDisk(t *testing.T) {
 	rewind()
 	l.Run(200 * time.Millisecond)
 	l.press(l.write(base, "other"), 2, l.keepers[1:])
+}
+
+// Earlier releases stored mandates without the keepers' reports, so under their manifests a liar can write one too.
+func TestLiarForksNothingByAMandateWithoutReports(t *testing.T) {
+	for _, c := range []struct{ version, towns int }{{5, 3}, {6, 2}, {6, 5}, {7, 2}, {7, 3}, {7, 5}} {
+		t.Run(fmt.Sprintf("manifest %d with %d towns", c.version, c.towns), func(t *testing.T) {
+			if c.version < federation.SteadyVersion {
+				known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
+			}
+			l := newForger(t, 1, newOlderFederation(c.towns, c.version))
+			l.sever(l.machines[1:], l.keepers)
+			first := l.usurp(l.hideAnEntry(l.keepers), nil, 1, 2)
+			start(l.keepers...)
+			l.Run(time.Second)
+			l.saveWithAll(first, l.keepers)
+		})
+	}
+}
+
+// The other tests here allow for this with liarHidesEntries. The liar tells the restored replica of a log without the entry.
+func TestRestoredReplicaBesideALiarIsReadyOnlyWithEveryEntry(t *testing.T) {
+	known.Bug(t, "liar-hides-entries-from-a-restored-replica", "replica 2 of office 0 is ready at entry")
+	l := newForger(t, 1, federations[3])
+	rewind, base := backUp(l.machines[2]), l.turn()
+	l.press(l.write(base, "hidden"), 2, l.keepers)
+	l.sever(l.machines[1:], l.keepers)
+	rewind()
+	l.Run(2 * time.Second)
 }
 
 // Every replica has voted for the liar, and only the first keeper backs it. Nobody has an order.

@@ -19,6 +19,7 @@ func (r *Replica) settleLists() {
 		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutKeeper))),
 		PresentForOffice: r.panel.those(r.keepsItsOfficeListed),
 		Ordered:          r.orders.offices,
+		DoubtsLists:      r.panel.doubtsLists,
 	})
 	if step == keeping.KeepList {
 		return

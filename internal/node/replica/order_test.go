@@ -19,6 +19,7 @@ import (
 )
 
 // order gives some replicas the order to leave out a machine's office, as the officials' command does, for up to 20 s.
+// It accepts a loss only where the office refuses a plain order, and then demands the mark.
 func (g *group) order(keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
 	return g.orderFor(map[*world.Machine]uint64{}, keeper, replicas...)
 }
@@ -26,15 +27,23 @@ func (g *group) order(keeper *world.Machine, replicas ...*world.Machine) (done b
 // orderFor is order for given occasions. It adds those that are missing.
 func (g *group) orderFor(occasions map[*world.Machine]uint64, keeper *world.Machine, replicas ...*world.Machine) (done bool, err error) {
 	g.ordered = true
+	acceptedLoss, marks := false, g.lossMarks()
 	for end := g.Now() + 20*time.Second; !done && err == nil && g.Now() < end; g.Run(250 * time.Millisecond) {
 		for _, m := range replicas {
 			m.Turn(func() {
 				n := m.Program().(*notebook)
 				occasions[m] = cmp.Or(occasions[m], n.Occasion())
-				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m], !g.refusesLoss)
+				isOut, refusal := n.LeaveOut(keeper.ID.Office, occasions[m], g.acceptsLoss)
+				if errors.Is(refusal, replica.ErrMayLoseEntries) && !g.refusesLoss {
+					isOut, refusal = n.LeaveOut(keeper.ID.Office, occasions[m], true)
+					acceptedLoss = true
+				}
 				done, err = done || isOut, errors.Join(err, refusal)
 			})
 		}
+	}
+	if done && acceptedLoss && g.lossMarks() == marks {
+		g.t.Error("the office has gone on by an order that had to accept a loss, and its log does not say so")
 	}
 	return done, err
 }
@@ -252,7 +261,7 @@ func TestChainThatAnOrderAbandonedReplacesNoLaterEntry(t *testing.T) {
 		g := newGroupIn(t, 1, twoKeeperOffices)
 		g.commit("a")
 		for round := range 2 {
-			g.Run(time.Minute)
+			g.Run(15 * time.Second)
 			skipped, other := g.keepers[3*round:][:3], g.keepers[3*(1-round):][:3]
 			if c.clockless { // one keeper then knows of both orders
 				skipped, other = g.keepers[:3], g.keepers[3:]
@@ -582,4 +591,21 @@ func TestOfficeThatLacksAReplicaAdvisesNoOrder(t *testing.T) {
 	if g.expectStall("a replica is missing", 0); g.says("leave-out") {
 		t.Errorf("it says %+v", g.node(0).Status())
 	}
+}
+
+// The first keeper is left out, and the office stalls when the second dies.
+func TestStalledOfficeConfirmsNoOrderAndNamesTheOneThatItNeeds(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.commit("a")
+	cutPower(g.keepers[:3]...)
+	g.keepBusy(5 * time.Second)
+	cutPower(g.keepers[3:6]...)
+	g.propose(0, "b")
+	g.expectStall("an order for each of [M2]", 0)
+	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
+		t.Errorf("an order for the first is confirmed: %v; error: %v", done, err)
+	}
+	g.leaveOut(g.keepers[3], g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
+	g.expectService(0)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/keeping"
 )
 
@@ -47,13 +48,8 @@ func (r *Replica) orderAdvice() string {
 		return ". No keeper answers, so check this office's own network first"
 	case r.leavesNoKeeper(r.darkOffices() | r.log.lists.LeftOut().InEither.Offices):
 		return ". No order helps until a keeper office that is not left out answers. If such a one is gone for good, have it rebuilt: empty disks will do"
-	case r.wouldGoOnAfterOrders() && r.needsAcceptedLoss():
-		return ". This office has lost data, and those keepers may have the only copies of its last ballots, so have them started, on the disks that they had. " +
-			"Only if their disks are gone for good, see \"referendum leave-out --accept-loss\""
-	case r.wouldGoOnAfterOrders() && r.recovery != nil && r.blankKeepers() != 0:
-		return ". Have the silent ones started, and any empty one on the disks that it had. If that cannot be done in time, see \"referendum leave-out\""
-	case r.wouldGoOnAfterOrders():
-		return ". The wait ends once they answer. If one will not be back in time, see \"referendum leave-out\", which each such office needs"
+	case r.wouldGoOnWithout(r.darkOffices()):
+		return r.describeOrders()
 	case r.panel.members.WholeOffices(r.panel.those(r.isRunning))&^r.log.lists.LeftOut().InEither.Offices == 0:
 		return ". No order helps while every keeper office lacks a replica or is left out. Have one that is not left out start all its replicas: empty disks will do"
 	default:
@@ -61,13 +57,37 @@ func (r *Replica) orderAdvice() string {
 	}
 }
 
-// wouldGoOnAfterOrders asks the rule whether the keepers that run would be enough, if orders named every office that is dark.
-func (r *Replica) wouldGoOnAfterOrders() bool {
+// describeOrders says what ends a wait that orders can end, and which keeper offices those must name.
+func (r *Replica) describeOrders() string {
+	offices, each := r.darkOffices(), ""
+	if listed := offices &^ r.needNoOrder(); r.wouldGoOnWithout(listed) {
+		offices = listed
+	}
+	hasBlank := r.recovery != nil && r.blankKeepers() != 0
+	if hasBlank {
+		offices |= r.panel.members.MajorityOffices(r.blankKeepers())
+	}
+	if names := r.namesOf(offices | r.panel.members.MajorityOffices(r.panel.those(r.isLate)&r.panel.those(r.isRunning))); names != nil {
+		each = fmt.Sprintf(". It may take an order for each of %v", names)
+	}
+	switch {
+	case r.needsAcceptedLoss():
+		return ". This office has lost data, and those keepers may have the only copies of its last ballots. They end the wait only on the disks that they had, " +
+			"and not on empty ones. If those disks are gone for good, see \"referendum leave-out --accept-loss\"" + each
+	case hasBlank:
+		return ". Have the silent ones started, and any empty one on the disks that it had. If that cannot be done in time, see \"referendum leave-out\"" + each
+	default:
+		return ". The wait ends once they answer. If one will not be back in time, see \"referendum leave-out\"" + each
+	}
+}
+
+// wouldGoOnWithout asks the rule whether the keepers that run would be enough, if orders named some offices.
+func (r *Replica) wouldGoOnWithout(offices smallset.Set) bool {
 	rule, running := r.rule(), r.panel.those(r.isRunning)
 	if r.recovery != nil {
 		rule.LeftOut = r.recovery.answers[r.best()].leftOut
 	}
-	rule.Silent, rule.Skipped, rule.Blank = r.panel.all()&^running, r.darkOffices(), 0
+	rule.Silent, rule.Skipped, rule.Blank = r.panel.all()&^running, offices, 0
 	rule.Waived = rule.Skipped
 	mustRead := r.recovery != nil || r.role().leader == NoLeader && r.needsReading()
 	return rule.IsWritten(running, keeping.Shallow) && (!mustRead || rule.IsReadAtStart(running, true))

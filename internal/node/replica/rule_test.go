@@ -529,6 +529,27 @@ func TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice(t *testing.T) {
 	g.expectService(0)
 }
 
+// An entry has counted by order at one of two keepers, and the leader dies before a list has left out the other.
+func TestOrderForOneOfTwoKeeperOfficesServesNoMajorityWithoutItsLeader(t *testing.T) {
+	g := newGroupIn(t, 1, twoKeeperOffices)
+	g.commit("a")
+	cutPower(g.keepers[:3]...)
+	g.propose(0, "b")
+	g.Run(5 * time.Second)
+	g.ordered = true
+	for i, m := range g.machines {
+		m.Turn(func() { _, _ = g.node(i).LeaveOut(g.keepers[0].ID.Office, g.node(i).Occasion(), false) })
+	}
+	g.await("the commit", time.Second, func() bool { return g.isCommitted("b") })
+	g.machines[0].Kill()
+	if g.expectStall(""); !g.says("stalled: a replica is missing") {
+		t.Errorf("the replicas say %+v and %+v", g.node(1).Status(), g.node(2).Status())
+	}
+	start(g.machines...)
+	g.leaveOut(g.keepers[0], g.machines...)
+	g.expectService(5 * time.Second)
+}
+
 func TestLeaderThatLacksAFollowerHandsOverToOneThatReachesTwoOffices(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.commit("a")

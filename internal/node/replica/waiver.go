@@ -73,10 +73,10 @@ func (r *Replica) receiveWaiver(in *wire.Reader) error {
 	return nil
 }
 
-// waived returns the keeper offices that the peer's waiver lets this replica do without, in the term in which it stands or leads.
+// waived returns the keeper offices that the peer's waiver lets this replica do without, in its present term.
 // That peer may be the liar, so its word counts only for those that this replica gives up too.
 func (r *Replica) waived() smallset.Set {
-	if r.waivers.gotFor != r.consent.term {
+	if r.waivers.gotFor != r.role().term {
 		return 0
 	}
 	return r.waivers.got.Offices & r.givenUp()

@@ -167,6 +167,7 @@ func TestOrderForOneOfFourKeepersExcusesNoOther(t *testing.T) {
 	cutPower(slices.Concat(k[0], k[2])...)
 	restore()
 	mend()
+	g.acceptsLoss = true // the office learns of its loss only after the order
 	_, _ = g.order(k[2][0], g.machines...)
 	start(k[0]...)
 	g.expectRebuild(5 * time.Second)
