@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -101,6 +102,11 @@ func (c *secretsDestroyCmd) find(ctx context.Context) (_ *audit.Archive, office 
 	}
 	if office, copies, err = vault.FindCopies(m, c.Paths, corrected...); err != nil {
 		return nil, 0, nil, err
+	}
+	if c.Record != "" { // which says that no copy is left
+		if copies, err = vault.WithMade(m, copies, filepath.Dir(c.Manifest), corrected...); err != nil {
+			return nil, 0, nil, err
+		}
 	}
 	if err := vault.CheckFinal(ctx, archive, office, abandoned, time.Now()); err != nil {
 		return nil, 0, nil, err

@@ -13,6 +13,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
 	"referendum/internal/lab/long"
+	"referendum/internal/officials/setup"
 	"referendum/internal/officials/vault"
 	"referendum/sig"
 )
@@ -49,6 +50,9 @@ func TestReplaceAnOfficial(t *testing.T) {
 	v.expectFailure("referendum replace-official NORTH --old successor.pub --new chair.pub --key clerk.key --key deputy.key", "is or was that of an official")
 
 	v.follow(guide, "Lock the backup anew")
+	v.run("cp old.backup killed.being-erased && cp north.backup killed.being-written") // as between a relock's two renames
+	v.run("referendum secrets relock killed --appointment successor.appointment --key clerk.key --key successor.key")
+	v.run("cmp killed north.backup && test ! -e killed.being-erased")
 	v.fingerprint = f.Manifest.Fingerprint()
 	rebuild := "referendum rebuild --fingerprint '" + v.fingerprint + "' --key clerk.key "
 	v.run(rebuild + "rebuilt --backup north.backup --key successor.key")
@@ -89,6 +93,7 @@ func TestReplaceAnOfficial(t *testing.T) {
 	const destroy = "referendum secrets destroy rebuilt/replica-0 --refuse-notices --archive archive --record destroyed --key clerk.key"
 	v.expectFailure(destroy+" --key successor.key --replaced manifest --abandon rial", "rial")
 	v.expectFailure(destroy+" --key chair.key", "has been replaced at NORTH")
-	v.expect(v.run(destroy+" --key successor.key\nreferendum secrets records destroyed --archive archive"), "NORTH destroyed its secrets")
+	must.Do(setup.NoteMade(f.Manifest, filepath.Join(v.dir, "rebuilt"), v.dir)) // as init does
+	v.expect(v.run(destroy+" --key successor.key\nreferendum secrets records destroyed --archive archive"), "NORTH destroyed its secrets", "replica-1/secrets are destroyed")
 	guide.checkAllRan(t)
 }

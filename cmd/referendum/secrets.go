@@ -116,7 +116,7 @@ func lastBoard(ctx context.Context, b *vault.Backup) *federation.Board {
 }
 
 type secretsRelockCmd struct {
-	Backup      string   `arg:"" type:"existingfile" help:"The backup, which is overwritten."`
+	Backup      string   `arg:"" type:"path" help:"The backup, which is overwritten."` // a killed run may have left it between two names
 	Appointment string   `required:"" placeholder:"FILE" help:"The successor's .appointment file."`
 	Key         []string `required:"" placeholder:"FILE" sep:"none" help:"The .key file of an official who can open the backup. It takes two."`
 	Official    []string `placeholder:"FILE" sep:"none" help:"The .pub file of one more person who is to open it, if the successor already could."`

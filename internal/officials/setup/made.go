@@ -16,7 +16,7 @@ import (
 )
 
 // An office's word that it has no orders to keep may be mistaken. So a record beside its keys says where its replicas
-// were made, and a correction looks there before it takes that word.
+// were made, and a correction looks there before it takes that word. So does a record of destruction.
 const (
 	madeName   = "replicas.served"
 	madeHeader = "referendum replicas v1\n"
@@ -56,27 +56,58 @@ func readMade(folder string) (lines string, err error) {
 	return lines, err
 }
 
-// CheckNeverRan refuses rolls that have kept no cancellations, if a record in one of some folders leads to a replica that has
-// run the vote which a manifest replaces. That office can be asked for them.
-func CheckNeverRan(m *federation.Manifest, rolls []*federation.Roll, folders ...string) error {
+// MadeFor returns the directories that [NoteMade] has recorded in some folders for the manifest with a hash.
+func MadeFor(hash [32]byte, folders ...string) (dirs []string, _ error) {
 	for _, folder := range folders {
 		lines, err := readMade(folder)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for line := range strings.Lines(lines) {
 			var manifest []byte
 			var path string
 			if _, err := fmt.Sscanf(line, madeLine, &manifest, &path); err != nil {
-				return fmt.Errorf("%s is damaged: %w", filepath.Join(folder, madeName), err)
+				return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(folder, madeName), err)
 			}
-			if !slices.Equal(manifest, m.Replaces[:]) {
-				continue
+			if slices.Equal(manifest, hash[:]) {
+				dirs = append(dirs, path)
 			}
-			if err := checkAllUnused(path, m, rolls); err != nil {
-				return fmt.Errorf("this office may have cancelled letters in the vote that the manifest replaces: %w. "+
-					"Have its replicas run, rebuilding any that is lost, and then use `referendum withdraw` and `referendum roll import --corrects`", err)
-			}
+		}
+	}
+	return dirs, nil
+}
+
+// ReplicasIn lists the replicas' directories that are now at a recorded path, or directly beneath it.
+func ReplicasIn(path string) (dirs []string, _ error) {
+	entries, err := os.ReadDir(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		switch name := entry.Name(); {
+		case name == manifestName:
+			dirs = append(dirs, path)
+		case entry.IsDir() && strings.HasPrefix(name, "replica-"):
+			dirs = append(dirs, filepath.Join(path, name))
+		}
+	}
+	return dirs, err
+}
+
+// SecretsFile returns the path of the file with the server's secrets.
+func (d *Directory) SecretsFile() string { return filepath.Join(d.Path, secretsName) }
+
+// CheckNeverRan refuses rolls that have kept no cancellations, if a record in one of some folders leads to a replica that has
+// run the vote which a manifest replaces. That office can be asked for them.
+func CheckNeverRan(m *federation.Manifest, rolls []*federation.Roll, folders ...string) error {
+	dirs, err := MadeFor(m.Replaces, folders...)
+	if err != nil {
+		return err
+	}
+	for _, dir := range dirs {
+		if err := checkAllUnused(dir, m, rolls); err != nil {
+			return fmt.Errorf("this office may have cancelled letters in the vote that the manifest replaces: %w. "+
+				"Have its replicas run, rebuilding any that is lost, and then use `referendum withdraw` and `referendum roll import --corrects`", err)
 		}
 	}
 	return nil

@@ -1,12 +1,14 @@
 package vault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"referendum/federation"
 	"referendum/internal/node/disklog"
@@ -20,8 +22,8 @@ type Copy struct {
 	data   string               // the directory of its replica's log of this vote, if it has one
 	dir    string               // in which it was found, unless it is a backup
 	// remains is what the file keeps: a replica's signing key, which opens nothing.
-	// Of a backup nothing remains.
-	remains []byte
+	// Of a backup nothing remains but its tombstone, which is a file of another name.
+	remains, tombstone []byte
 }
 
 // FindCopies returns the files with one office's secrets for a vote. Each path is a backup, a replica's
@@ -37,18 +39,44 @@ func FindCopies(m *federation.Manifest, paths []string, corrected ...*federation
 		}
 		for _, c := range found {
 			// The file behind a link is what must go, and only once.
-			if c.Path, err = filepath.EvalSymlinks(c.Path); err != nil {
-				return 0, nil, err
-			}
-			if !slices.ContainsFunc(copies, func(other Copy) bool { return other.Path == c.Path }) {
-				copies = append(copies, c)
-			}
+			c.Path = behindLinks(c.Path)
+			copies = with(copies, c)
 		}
 	}
 	if len(copies) == 0 || slices.ContainsFunc(copies, func(c Copy) bool { return c.server.Office != copies[0].server.Office }) {
 		return 0, nil, errors.New("name the files of exactly one office")
 	}
 	return copies[0].server.Office, copies, nil
+}
+
+// with adds a copy, unless it is among the others.
+func with(copies []Copy, c Copy) []Copy {
+	absolute := func(path string) string {
+		whole, _ := filepath.Abs(path) // it fails only without a working directory
+		return cmp.Or(whole, path)
+	}
+	if slices.ContainsFunc(copies, func(other Copy) bool { return absolute(other.Path) == absolute(c.Path) }) {
+		return copies
+	}
+	return append(copies, c)
+}
+
+// backupAt returns an office's backup as a copy. Its tombstone tells a repeated command that the
+// file was destroyed. A path with neither is refused: it may be mistyped, and the backup whole elsewhere.
+func backupAt(path string, m *federation.Manifest, office int) Copy {
+	tombstone := fmt.Appendf(nil, "The backup of %s for the manifest %x was destroyed.\n", m.Offices[office].ID, m.Hash)
+	return Copy{Path: path, server: federation.ReplicaID{Office: office}, tombstone: tombstone}
+}
+
+// destroyedAt returns the backup whose tombstone is beside a path, if that is of this vote.
+func destroyedAt(m *federation.Manifest, path string) []Copy {
+	text, _ := setup.ReadText(behindLinks(path) + tombstoneSuffix) // without one, the caller reports the missing backup
+	for office := range m.Offices {
+		if c := backupAt(path, m, office); strings.TrimSpace(text) == strings.TrimSpace(string(c.tombstone)) {
+			return []Copy{c}
+		}
+	}
+	return nil
 }
 
 // earlierCopiesAt returns the copies at a path that only a corrected vote has used, as those of their office in the last.
@@ -72,6 +100,11 @@ func earlierCopiesAt(last *federation.Manifest, corrected []*federation.Manifest
 
 func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if copies = destroyedAt(m, path); copies != nil {
+			return copies, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +116,7 @@ func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 		if l.Manifest != m.Hash || !m.HasOffice(l.Office) {
 			return nil, fmt.Errorf("%s is the backup of another vote, whose fingerprint is %s", path, federation.Fingerprint(l.Manifest))
 		}
-		return []Copy{{Path: path, server: federation.ReplicaID{Office: l.Office}}}, nil
+		return []Copy{backupAt(path, m, l.Office)}, nil
 	}
 	files, err := setup.RetiredSecrets(path, m)
 	if err != nil {
@@ -98,7 +131,7 @@ func copiesAt(m *federation.Manifest, path string) (copies []Copy, _ error) {
 		if err != nil && !errors.Is(err, federation.ErrDestroyed) {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		copies = append(copies, Copy{file, id, dataOf(m, path), path, federation.Secrets{Key: s.Key}.Encode()})
+		copies = append(copies, Copy{Path: file, server: id, data: dataOf(m, path), dir: path, remains: federation.Secrets{Key: s.Key}.Encode()})
 	}
 	return copies, nil
 }

@@ -17,8 +17,14 @@ const (
 	nextSuffix = ".being-written"
 )
 
+// tombstoneSuffix follows the name of a backup that has been destroyed.
+const tombstoneSuffix = ".erased"
+
 // Destroy takes the secrets out of the file, and writes zeros over the bytes that held them, which also reaches any hard link.
 func (c Copy) Destroy() error {
+	if c.tombstone != nil && !exists(c.Path) { // an earlier run has moved it
+		return finishErasing(c.Path)
+	}
 	for _, step := range c.steps() {
 		if err := step(); err != nil {
 			return err
@@ -39,6 +45,9 @@ func (c Copy) steps() []func() error {
 			return file.Close()
 		},
 		func() error {
+			if c.tombstone != nil {
+				return durable.Replace(c.Path+tombstoneSuffix, durable.Public, c.tombstone)
+			}
 			if c.remains == nil {
 				return nil
 			}
@@ -83,13 +92,7 @@ func takeBackNext(path string) error {
 // FinishErasing completes what a killed `secrets relock` or `secrets destroy` has left of a file, or of
 // the files in a directory. It reports whether there was anything.
 func FinishErasing(path string) (found bool, err error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	} else if target, err := os.Readlink(path); err == nil && filepath.IsAbs(target) { // the file is between two names
-		path = target
-	} else if err == nil {
-		path = filepath.Join(filepath.Dir(path), target)
-	}
+	path = behindLinks(path)
 	files := []string{path}
 	entries, _ := os.ReadDir(path) // none, unless it is a directory
 	for _, entry := range entries {
@@ -102,6 +105,21 @@ func FinishErasing(path string) (found bool, err error) {
 		err = errors.Join(err, finishErasing(file))
 	}
 	return found, err
+}
+
+// behindLinks returns the path that a symbolic link leads to, even if that file is between two names, or gone.
+func behindLinks(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	target, err := os.Readlink(path)
+	switch {
+	case err != nil:
+		return path
+	case filepath.IsAbs(target):
+		return target
+	}
+	return filepath.Join(filepath.Dir(path), target)
 }
 
 func placeNext(path string) error {

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -87,5 +88,37 @@ func TestDestroyErasesTheDraftOfAKilledRelock(t *testing.T) {
 	must.Do(Copy{Path: path}.Destroy())
 	if left := must.Get(os.ReadDir(dir)); len(left) > 0 || !bytes.Equal(must.Get(os.ReadFile(link)), make([]byte, len(file))) {
 		t.Errorf("the draft is not erased, and these are left: %v", left)
+	}
+}
+
+// The first run is killed after each of its steps, and after the last. It was given a symbolic link.
+func TestAKilledDestroyOfABackupCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	b, file := townsBackup(3)
+	other, _ := townsBackup(4)
+	for done := range len(Copy{}.steps()) + 1 {
+		path := filepath.Join(t.TempDir(), "backup")
+		must.Do(os.WriteFile(path, file, 0o600))
+		must.Do(errors.Join(os.Link(path, path+".hard"), os.Symlink("backup", path+".soft")))
+		_, first, err := FindCopies(b.Manifest, []string{path + ".soft"})
+		must.Do(err)
+		for _, step := range first[0].steps()[:done] {
+			must.Do(step())
+		}
+		must.Get(FinishErasing(path + ".soft"))
+		office, copies, err := FindCopies(b.Manifest, []string{path + ".soft"})
+		if err != nil || office != b.Office {
+			t.Fatalf("after %d steps the backup is that of office %d: %v", done, office, err)
+		}
+		must.Do(copies[0].Destroy())
+		if exists(path) || !bytes.Equal(must.Get(os.ReadFile(path+".hard")), make([]byte, len(file))) {
+			t.Errorf("after %d steps the backup is not erased", done)
+		}
+		if _, _, err := FindCopies(b.Manifest, []string{path + "-mistyped"}); err == nil {
+			t.Error("a mistyped path passes for a destroyed backup")
+		}
+		if _, _, err := FindCopies(other.Manifest, []string{path}); err == nil {
+			t.Error("the tombstone passes for that of another vote")
+		}
 	}
 }

@@ -44,6 +44,6 @@ func (b *Backup) Relock(path string, officials []sig.PublicKey) error {
 	if err != nil {
 		return err
 	}
-	copies[0].remains = file
+	copies[0].remains, copies[0].tombstone = file, nil
 	return copies[0].Destroy()
 }
