@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -24,7 +25,7 @@ func connectionLimit() int {
 // A port is a listener that bounds its open connections. Browsers keep theirs long after
 // the last request, so when there are too many, the one that has been idle longest is closed.
 //
-// A connection counts as idle in its handshake too. While under an eighth of the places are idle or free,
+// A connection counts as idle in its handshake too, and until its request has come whole. While under an eighth of the places are idle or free,
 // newcomers wait in the kernel, or each would push out the one before it and none would be served.
 type port struct {
 	net.Listener
@@ -113,11 +114,44 @@ func (p *port) admit(conn net.Conn) (oldest net.Conn) {
 
 func (p *port) isBusy() bool { return len(p.open)-p.idle() >= p.limit-p.limit/8 }
 
+func beneathTLS(conn net.Conn) net.Conn {
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		return encrypted.NetConn()
+	}
+	return conn
+}
+
+// awaitingBodies counts a connection as new until the body that its request announces has been read
+// to the end. net/http calls it active from the head on, and a head alone would then hold a place.
+func (p *port) awaitingBodies(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		seen := *r              // net/http goes by the type of its own request's body
+		seen.Body = http.NoBody // HTTP/2 would await the end even of a body of no bytes
+		if r.ContentLength != 0 {
+			conn := visitorOf(r).conn
+			p.noteState(conn, http.StateNew)
+			seen.Body = awaitedBody{r.Body, sync.OnceFunc(func() { p.noteState(conn, http.StateActive) })}
+		}
+		next.ServeHTTP(w, &seen)
+	}
+}
+
+type awaitedBody struct {
+	io.ReadCloser
+	hasCome func()
+}
+
+func (b awaitedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.hasCome()
+	}
+	return n, err
+}
+
 // noteState is the server's ConnState.
 func (p *port) noteState(conn net.Conn, state http.ConnState) {
-	if encrypted, ok := conn.(*tls.Conn); ok {
-		conn = encrypted.NetConn()
-	}
+	conn = beneathTLS(conn)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	place, open := p.open[conn]

@@ -26,6 +26,11 @@ const (
 	readTimeout    = 10 * time.Second
 	writeTimeout   = 90 * time.Second
 	idleTimeout    = 15 * time.Second
+
+	// These bound what one HTTP/2 connection can make the server hold. The voting page has fewer files than maxStreams.
+	maxStreams    = 32
+	maxFrameBytes = 16 << 10
+	maxBodyBuffer = 64 << 10
 )
 
 // Serve answers plain HTTP requests until ctx ends, and then returns nil.
@@ -61,6 +66,9 @@ func newServer(handler http.Handler, errorLog io.Writer) *http.Server {
 	return &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(withoutAddresses{errorLog}, "", log.LstdFlags),
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxBodyBuffer},
+		// Otherwise net/http would answer "OPTIONS *" by itself, and await that request's body unseen.
+		DisableGeneralOptionsHandler: true,
 	}
 }
 
@@ -74,8 +82,9 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 		return err
 	}
 	port := newPort(listener, connections)
-	server := newServer(handler, os.Stderr)
-	server.ConnState = port.noteState
+	streams := &streams{limit: fairStreams * connections}
+	server := newServer(streams.counting(port.awaitingBodies(handler)), os.Stderr)
+	server.ConnState, server.ConnContext = port.noteState, withVisitor
 	listener = port
 	if config != nil { // the server speaks HTTP/2 only on a connection that it can see to be TLS, so that goes outside
 		listener = tls.NewListener(port, config)

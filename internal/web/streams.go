@@ -1,0 +1,81 @@
+package web
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// fairStreams is how many HTTP/2 requests the server holds for each of its places. One takes about 13 kB.
+const fairStreams = 8
+
+// streams bounds the HTTP/2 requests in hand on all connections together. A browser asks for all of a page's
+// files at once, so a connection may have more than fairStreams. When there are too many in all, the connection
+// that has been above that share for longest is closed. A browser is above it only for a moment.
+type streams struct {
+	limit int
+
+	mu     sync.Mutex
+	inHand int
+	greedy list.List // of *visitor, the longest above its share first
+}
+
+// A visitor is one connection. All but conn is under the lock of the streams.
+type visitor struct {
+	conn   net.Conn
+	inHand int
+	greedy *list.Element
+	ousted bool // its requests no longer count, since they are about to end
+}
+
+type visitorKey struct{}
+
+// withVisitor is the server's ConnContext.
+func withVisitor(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, visitorKey{}, &visitor{conn: beneathTLS(conn)})
+}
+
+func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}).(*visitor) }
+
+// counting counts each request until its answer has been sent.
+func (s *streams) counting(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor < 2 { // the port's bound on connections is one on these requests too
+			next.ServeHTTP(w, r)
+			return
+		}
+		v := visitorOf(r)
+		if ousted := s.count(v, +1); ousted != nil {
+			_ = ousted.Close() // its goroutines give up
+		}
+		defer s.count(v, -1)
+		next.ServeHTTP(w, r)
+		_ = http.NewResponseController(w).Flush() // or a short answer would await its reader uncounted
+	}
+}
+
+// count changes the number of a visitor's requests, and returns the connection that must go for that, if any.
+func (s *streams) count(v *visitor, change int) net.Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v.ousted {
+		return nil
+	}
+	s.inHand += change
+	switch v.inHand += change; {
+	case v.inHand > fairStreams && v.greedy == nil:
+		v.greedy = s.greedy.PushBack(v)
+	case v.inHand <= fairStreams && v.greedy != nil:
+		s.greedy.Remove(v.greedy)
+		v.greedy = nil
+	}
+	if change < 0 || s.inHand <= s.limit || s.greedy.Len() == 0 {
+		return nil
+	}
+	longest := s.greedy.Remove(s.greedy.Front()).(*visitor)
+	longest.ousted = true
+	s.inHand -= longest.inHand
+	return longest.conn
+}
