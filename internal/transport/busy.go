@@ -58,7 +58,7 @@ func helloNames(conn net.Conn, flags int, names ...string) (found bool) {
 }
 
 // IsOwn reports whether conn's ClientHello, which it leaves to be read, claims to be a
-// replica's or an official's. A false claim gains only a handshake.
+// replica's or an official's. Anybody can claim that, so package admission bounds how often it believes one address.
 func IsOwn(conn net.Conn) bool { return helloNames(conn, unix.MSG_PEEK, peerPrefix, officialProtocol) }
 
 // IsWebSocket reports whether conn's ClientHello, which it leaves to be read, looks like a browser's for a WebSocket.

@@ -12,7 +12,8 @@
 //  5. Either then takes a place in the [Quota] of its use, or is refused.
 //
 // The window is the most voters that the server has in hand. The gate sets it by how soon those who leave were
-// served, and widens it for those whom a waiting room has called. Replicas and officials wait at no step. docs/reference/network.md has the figures.
+// served, and widens it for those whom a waiting room has called. Replicas and officials wait at no step,
+// unless their address floods the port in their name. docs/reference/network.md has the figures.
 package admission
 
 import (

@@ -15,7 +15,8 @@ type Client struct {
 	limits   *Limits
 	Accepted time.Duration // or let out of the lobby
 	Held     time.Duration // in the lobby
-	Own      bool          // it says that it is a replica's or an official's
+	Own      bool          // it says that it is a replica's or an official's, and is believed
+	doubted  bool          // it says so, but its source has said that too often
 	source   source
 	passed   atomic.Bool  // it has left the lobby for its handshakes
 	judged   atomic.Bool  // it has been counted for or against its source
@@ -69,6 +70,9 @@ func (c *Client) Hold(q *Quota) bool {
 	c.vacate()
 	c.quota, c.greeted = q, q != l.Lobby
 	c.count(+1)
+	if q == &l.Links {
+		l.strangers.bearOut(c.source)
+	}
 	return true
 }
 

@@ -87,7 +87,13 @@ func (l *lobby) enter(conn net.Conn) {
 	if l.limits.cutShort.Load() > cutShort { // it may have been a voter's. One who is still choosing loses nothing
 		l.turnedAway()
 	}
-	c.Own = transport.IsOwn(conn)
+	if transport.IsOwn(conn) {
+		if transport.HasLeft(conn) { // a replica that was paused finds many such, which must not use up its peers' credit
+			_ = c.Close()
+			return
+		}
+		c.claim()
+	}
 	switch {
 	case !c.Own && l.passesOn != nil && l.passesOn(c):
 		_ = c.Close() // its voter dials the next door at once

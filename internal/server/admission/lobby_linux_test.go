@@ -172,3 +172,39 @@ func TestAHandshakeThatIsClosedForRoomCountsAsTurnedAway(t *testing.T) {
 		h.limits.CloseIdle()
 	}
 }
+
+func TestAFloodGainsNothingByClaimingToBeAnOfficialOrAPeer(t *testing.T) {
+	t.Parallel()
+	for _, claim := range []string{"referendum-official", "referendum-peer/1"} {
+		h := newHall(t)
+		h.isCrowded.Store(true)
+		h.clock.Store(1)
+		h.dialFrom(1)
+		wait.Until(t, "a voter waits", func() bool { return h.first.Load() != 0 })
+		h.clock.Add(int64(strangersWait))
+		dial := func() net.Conn {
+			conn := must.Get(net.Dial("tcp", h.port.Addr().String()))
+			must.Get(io.WriteString(conn, "pinned.invalid "+claim))
+			return conn
+		}
+		const links = 2 * mostInVain // which prove their keys, and so use no credit
+		var flood source
+		for i := range links + mostClaims {
+			conn := dial()
+			c := wait.For(t, h.greeted)
+			if i < links {
+				c.Hold(&h.limits.Links)
+			}
+			flood, _, _ = c.source, c.Close(), conn.Close()
+		}
+		conn := dial()
+		wait.Until(t, "it is dealt with", func() bool { return h.refusals.Load() > 0 || len(h.greeted) > 0 })
+		if _ = conn.Close(); len(h.greeted) > 0 {
+			t.Errorf("a flood of %s goes ahead of a voter", claim)
+		}
+		s := h.limits.strangers
+		if s.has(flood, 0) || !s.believes((flood+1)%sources, 0) || !s.believes(flood, 2*strangerHalf) {
+			t.Error("the flood counts against voters, against another address, or for good")
+		}
+	}
+}

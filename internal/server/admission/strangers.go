@@ -22,6 +22,9 @@ const (
 	mostVouched = 8
 	// From a source with the best name, only one join in so many is checked. The others count neither way.
 	checkOneIn = 8
+	// An official shows no key in a handshake, so the claim to be one is taken on credit. A source has so many claims
+	// that no replica's key has borne out, which comes to 50 a second. Officials keep their connections, and need far fewer.
+	mostClaims = 1024
 )
 
 // A source stands for many addresses, of which it shows none: it is a few bits of a hash with a secret key.
@@ -34,6 +37,7 @@ type strangers struct {
 
 	mu      sync.Mutex
 	inVain  [sources]int16
+	claims  [sources]int16
 	vouched map[int]int   // by the place on the roll, since the last halving
 	aged    time.Duration // when the counts were last halved
 }
@@ -72,19 +76,48 @@ func (s *strangers) vouches(voter int) bool {
 func (s *strangers) has(from source, now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.age(now)
+	return s.inVain[from] >= mostInVain
+}
+
+// believes counts a claim to be a replica or an official, and reports whether its source still has credit.
+// One that is not believed counts too, so that a flood gets no new credit while it lasts.
+func (s *strangers) believes(from source, now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.age(now)
+	s.claims[from] = min(s.claims[from]+1, 3*mostClaims)
+	return s.claims[from] <= mostClaims
+}
+
+// bearOut takes back the count of a claim that a replica's key has proved.
+func (s *strangers) bearOut(from source) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims[from] = max(s.claims[from]-1, 0)
+}
+
+func (s *strangers) age(now time.Duration) {
 	if halvings := (now - s.aged) / strangerHalf; halvings > 0 {
 		s.aged = now
 		clear(s.vouched)
 		for i := range s.inVain {
 			s.inVain[i] >>= halvings
+			s.claims[i] >>= halvings
 		}
 	}
-	return s.inVain[from] >= mostInVain
+}
+
+// claim decides on a connection that says that it is a replica's or an official's. An office above the towns believes all.
+func (c *Client) claim() {
+	c.Own = !c.limits.takesVoters() || c.limits.strangers.believes(c.source, c.Accepted)
+	c.doubted = !c.Own
+	c.judged.Store(true) // voters who share its address lose nothing by it
 }
 
 // IsStranger reports whether a connection has come to a town from the source of a flood.
 func (c *Client) IsStranger() bool {
-	return !c.Own && c.limits.takesVoters() && c.limits.strangers.has(c.source, c.Accepted)
+	return c.doubted || !c.Own && c.limits.takesVoters() && c.limits.strangers.has(c.source, c.Accepted)
 }
 
 // NoteJoin counts a connection for its source, if a credential on the roll has signed its join. The roll is public,
@@ -112,7 +145,7 @@ func (a *Control) NoteJoin(c *Client, frame []byte) (genuine string) {
 
 // judge counts a connection that has had its turn against its source, unless it has shown a signed join.
 func (c *Client) judge() {
-	if c.passed.Load() && !c.Own && !c.judged.Swap(true) {
+	if c.passed.Load() && !c.judged.Swap(true) {
 		c.limits.strangers.count(c.source, 1)
 	}
 }
