@@ -8,6 +8,6 @@
 
 **Fix.** With `--record`, it also destroys the office's secrets of this vote, or of one that it replaced, in each of those directories. They pass the same checks as a directory that is named, so a running replica stops the command. One that serves another vote by now is left alone.
 
-**Not covered.** Nothing records where `secrets backup` or `rebuild` wrote, so an unnamed backup or a rebuilt directory is still overlooked. Nor can the command see another machine's disk. The guide now lists those.
+**Not covered.** Nothing records where `secrets backup` or `rebuild` wrote, so an unnamed backup or a rebuilt directory is still overlooked. Nor can the command see another machine's disk.
 
 **Tests.** `TestTheLastCopiesIncludeThoseThatInitLeftBehind`, and the last step in the test of the guide to replacing an official.
