@@ -55,6 +55,7 @@ func checkLost(ctx context.Context, old *federation.Manifest, offices []int) err
 }
 
 // readSequel finds out which questions of the last vote have a total, from its archive or else from its offices.
+// Those also say how long the others stay open.
 func readSequel(ctx context.Context, path string) (setup.Sequel, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		archive, err := audit.OpenArchive(path)
@@ -69,7 +70,8 @@ func readSequel(ctx context.Context, path string) (setup.Sequel, error) {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true})
 	defer client.Close()
-	return setup.Sequel{Follows: m, Counted: correction.Counted(ctx, client, client.Status)}, nil
+	counted := correction.Counted(ctx, client, client.Status)
+	return setup.Sequel{Follows: m, Counted: counted, LastPolls: correction.LastPolls(ctx, m, client.Status, counted)}, nil
 }
 
 func (c *manifestFreezeCmd) Run(ctx context.Context) error {

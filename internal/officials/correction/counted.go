@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/clerk"
 )
 
@@ -40,6 +42,28 @@ func Counted(ctx context.Context, source api.Source, ask api.Ask) map[string]boo
 		}
 	}
 	return counted
+}
+
+// LastPolls returns, by the id of each question that is not counted, the latest closing time that any office names, with
+// its extensions. The offices above are asked too, since they know of an extension at a town that does not answer.
+func LastPolls(ctx context.Context, m *federation.Manifest, ask api.Ask, counted map[string]bool) map[string]time.Time {
+	var offices []int
+	for office := range m.Offices {
+		if slices.ContainsFunc(m.Offices[office].Referenda, func(r int) bool { return !m.Referenda[r].IsTest() && !counted[m.Referenda[r].ID] }) {
+			offices = append(offices, office)
+		}
+	}
+	last := map[string]time.Time{}
+	for _, replicas := range statuses(ctx, m, ask, offices) {
+		for _, status := range replicas {
+			for _, r := range status.Referenda {
+				if poll := r.LastPoll(); poll.After(last[r.ID]) {
+					last[r.ID] = poll
+				}
+			}
+		}
+	}
+	return last
 }
 
 // saysWithdrawn reports whether any of some replicas has a question as withdrawn, online or on paper.

@@ -52,3 +52,20 @@ func TestAWithdrawalDuringAnExtensionIsAwaitedAbove(t *testing.T) {
 		t.Errorf("got %+v", above)
 	}
 }
+
+func TestTheOfficeAboveTellsOfAnExtensionAtASilentTown(t *testing.T) {
+	m, extended := federationtest.New(federationtest.Flat(1, 1)).Manifest, federationtest.Closes.Add(time.Hour)
+	question := m.Referenda[0].ID
+	ask := func(_ context.Context, id federation.ReplicaID) (api.Status, error) {
+		switch id.Office {
+		case 0:
+			return api.Status{}, api.ErrUnreachable
+		case m.Top:
+			return api.Status{Referenda: []api.ReferendumStatus{{ID: question, Extended: map[string]time.Time{"M0": extended}}}}, nil
+		}
+		return api.Status{Referenda: []api.ReferendumStatus{{ID: question, Closes: federationtest.Closes}}}, nil
+	}
+	if last := LastPolls(t.Context(), m, ask, nil); !last[question].Equal(extended) {
+		t.Errorf("got %v", last)
+	}
+}

@@ -23,6 +23,8 @@ type Sequel struct {
 	Follows *federation.Manifest // or nil
 	// Counted has the ids of its questions that are known to have a total, and not to have been withdrawn.
 	Counted map[string]bool
+	// LastPolls has, by id, when its offices say that a question closes. That is later than its manifest's time after an extension.
+	LastPolls map[string]time.Time
 }
 
 // CheckServersFree refuses a manifest that needs a replica's address while the vote that it follows is still open there.
@@ -46,6 +48,9 @@ func (s Sequel) CheckServersFree(m *federation.Manifest, now time.Time) error {
 	}
 	isOpenAt := func(q federation.Referendum, t time.Time) bool { return t.Before(q.Closes) || t.Before(q.PaperCloses) }
 	for i, old := range s.Follows.Questions() {
+		if last := s.LastPolls[old.ID]; last.After(old.Closes) {
+			old.Closes = last
+		}
 		goesOn := m.Earlier[0].Questions[i].Fate == federation.Finished && !s.Counted[old.ID] && isOpenAt(old, now)
 		if shared != "" && goesOn && slices.ContainsFunc(m.Questions(), func(q federation.Referendum) bool { return isOpenAt(old, q.Opens) && isOpenAt(q, old.Opens) }) {
 			return fmt.Errorf("the earlier question %s needs the server at %s while this vote is open: give this one other times or other addresses", old.ID, shared)

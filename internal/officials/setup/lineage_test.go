@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
@@ -102,7 +103,7 @@ func TestASecondCorrectionLeadsEveryEarlierQuestionToItsOwn(t *testing.T) {
 
 func TestTheNextVoteTakesOnlyACountedQuestionForFinished(t *testing.T) {
 	first := asking("q1=railway q2=road").Manifest
-	papers := Papers{Sequel: Sequel{first, map[string]bool{"q1": true}}}
+	papers := Papers{Sequel: Sequel{Follows: first, Counted: map[string]bool{"q1": true}}}
 	_, err := freezeAfter(papers, "other=words", "")
 	wantError(t, err, "]\n"+`q2 = "..."`)
 	_, err = freezeAfter(papers, "other=words", tableOf(first, "q2 = 'repeated as other'"))
@@ -113,6 +114,16 @@ func TestTheNextVoteTakesOnlyACountedQuestionForFinished(t *testing.T) {
 	if got := fatesOf(next); got != "q1 finished, q2 dropped" || next.Follows() != first.Hash {
 		t.Error(got)
 	}
+}
+
+func TestAnExtendedQuestionKeepsItsServers(t *testing.T) {
+	first := asking("rail=railway").Manifest
+	sequel, closes := Sequel{Follows: first}, first.Referenda[0].Closes
+	next := must.Get(freezeAfter(Papers{Sequel: sequel}, "road=road", tableOf(first, "rail = 'finished'")))
+	next.Referenda[0].Opens, next.Referenda[0].Closes = closes.Add(time.Hour), closes.Add(2*time.Hour)
+	must.Do(sequel.CheckServersFree(next, closes))
+	sequel.LastPolls = map[string]time.Time{"rail": closes.Add(24 * time.Hour)}
+	wantError(t, sequel.CheckServersFree(next, closes), "needs the server")
 }
 
 func TestARecordRefusesAManifestThatPassesOverItsLastVote(t *testing.T) {
@@ -129,7 +140,7 @@ func TestARecordRefusesAManifestThatPassesOverItsLastVote(t *testing.T) {
 		return l
 	}
 	following := func(old *federation.Manifest, questions string) *federation.Manifest {
-		return must.Get(freezeAfter(Papers{Sequel: Sequel{old, map[string]bool{"rail": true, "park": true}}}, questions, ""))
+		return must.Get(freezeAfter(Papers{Sequel: Sequel{Follows: old, Counted: map[string]bool{"rail": true, "park": true}}}, questions, ""))
 	}
 	second, park := must.Get(freezeAfter(correcting(first), "rail=tram", "")), following(first, "park=park")
 	sibling := must.Get(freezeAfter(correcting(first), "rail=train", ""))
