@@ -193,3 +193,4 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `simulation.TestSlowVotersCannotPutOffTheHardStop` | It demanded that with some seed the slow voters sleep through the 4 s in which the office is back | The same twelve cases, and four in which the office is back 2 s before the hard stop, so that they are too late | Not yet |
 | The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Not yet |
 | `simulation.TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` | A leader dates a stall by its last turn, and the test needed one by chance in the 50 ms after the closing time. It failed with seven seeds of eight | The same test, seed and limits, with that turn made. It passes with all eight | Not yet |
+| `TestTheListOfQuestionsTellsOfAHeldBallot` | After a close below the floor it demanded the words "a ballot that is held", which is [the bug](bugs/dropped-ballot-was-listed-as-held.md) | Those words before the close. After it, that the ballot is not counted, and the advice on paper | Not yet |

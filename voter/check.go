@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"referendum/api"
@@ -42,8 +43,11 @@ type Checked struct {
 	// has had, so it shows the choice; see [ReceiptsToKeep]. It may say only that the ballot is held.
 	Choice  int
 	Receipt *record.Receipt
-	// Fate is VoteWithdrawn, Withdrawn or BelowFloor if the office says that no ballot of the credential counts, and else Pending.
+	// Fate is VoteWithdrawn, Withdrawn or BelowFloor if the office says that no ballot of the credential counts.
+	// It is Uncounted if the ballot is Shown and the total is known to leave its office out, and else Pending.
 	Fate Standing
+	// Failed is the office that was recorded as failed, if the Fate is Uncounted.
+	Failed int
 }
 
 // CheckCodes returns the codes with which a second device finds the ballots of some results that are saved, held or dropped below the floor.
@@ -66,29 +70,65 @@ func CheckCodes(m *federation.Manifest, results []Result) (codes []record.CheckC
 // that device's check codes, and no wallet. It works before and after the close, and changes nothing at the office.
 //
 // It needs a majority of the office's replicas, so that one which is behind or lies raises no alarm.
+// A failed office's briefing has no word of its failure, so after the closing time Check
+// also looks for one above it. That takes a transport which is a [Web] too.
 func Check(ctx context.Context, config Config, transport Transport, codes ...record.CheckCode) ([]Checked, error) {
 	if !hasCheckCodes(config.Manifest) {
 		return nil, ErrNoCheckCodes
 	}
-	checker := NewChecker(config)
-	badNews, err := enquirer{Config: &config, transport: transport}.gather(ctx, checker)
+	checker, known := NewChecker(config), config.Manifest.AmendmentsDigest()
+	heard, err := enquirer{Config: &config, transport: transport}.gather(ctx, checker)
+	if err != nil && ctx.Err() == nil && config.Manifest.AmendmentsDigest() != known {
+		return Check(ctx, config, transport, codes...) // one replica has told where the others have moved
+	}
 	var enquiry Enquiry
-	if err == nil && badNews { // nobody has signed that, so a majority is asked about it
-		enquiry, err = Enquire(ctx, config, transport)
+	if err == nil && heard.badNews { // nobody has signed that, so a majority is asked about it
+		if enquiry, err = Enquire(ctx, config, transport); enquiry.Unseconded {
+			err = errDisagree
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
+	var failed map[int]int
+	if web, isWeb := transport.(Web); isWeb {
+		failed = config.failures(ctx, web, time.Now().Add(heard.ahead))
+	}
 	checked := checker.Verdicts(codes...)
 	for i := range checked {
-		checked[i].Fate = enquiry.fate(checked[i].Referendum)
+		c := &checked[i]
+		c.Fate = enquiry.Fate(c.Referendum)
+		if office, found := failed[c.Referendum]; found && c.Fate == Pending && c.Verdict == Shown {
+			c.Fate, c.Failed = Uncounted, office
+		}
 	}
 	return checked, nil
 }
 
-// gather asks a majority of the replicas, and one more whenever those do not suffice or are late. It
-// reports whether any has said that a ballot does not count. It has hung up on all when it returns.
-func (q enquirer) gather(ctx context.Context, checker *Checker) (badNews bool, _ error) {
+// failures returns, by referendum, the failed office for whose sake the total leaves out the voter's own.
+// No office is recorded as failed before the closing time, so it asks nothing until then.
+func (c *Config) failures(ctx context.Context, web Web, now time.Time) map[int]int {
+	offices, failed := onWeb{c.Manifest, web, c.Memo, new(sync.Map)}, map[int]int{}
+	for _, referendum := range c.Referenda() {
+		if now.Before(c.Manifest.Referenda[referendum].Closes) {
+			continue
+		}
+		if office := findFailure(ctx, offices, c.Office, referendum); office != nil {
+			failed[referendum] = *office
+		}
+	}
+	return failed
+}
+
+// A hearsay is what any one replica's briefing has said. It only decides what else is asked.
+type hearsay struct {
+	badNews bool          // a ballot does not count
+	ahead   time.Duration // how far the replica's clock is ahead of this device's, or 0
+}
+
+// gather asks a majority of the replicas, and one more whenever those do not suffice or are late.
+// It has hung up on all when it returns.
+func (q enquirer) gather(ctx context.Context, checker *Checker) (heard hearsay, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	unasked, awaited := rand.Perm(len(q.office().Replicas)), 0
 	answers := make(chan checkAnswer, len(unasked))
@@ -103,12 +143,13 @@ func (q enquirer) gather(ctx context.Context, checker *Checker) (badNews bool, _
 			go func() { answers <- q.askToCheck(ctx, replica) }()
 		}
 	}
-	failure := fmt.Errorf("%w: the office's replicas do not agree", api.ErrUnreachable)
+	failure := errDisagree
 	for ask(q.office().Majority()); awaited > 0 && !checker.complete(); {
 		select {
 		case a := <-answers:
 			if awaited--; a.err == nil {
-				a.err, badNews = checker.Take(a.keys, a.frames), badNews || a.badNews
+				a.err = checker.Take(a.keys, a.frames)
+				heard = hearsay{heard.badNews || a.badNews, max(heard.ahead, a.ahead)}
 			}
 			if failure = cmp.Or(a.err, failure); a.err != nil || awaited == 0 && !checker.complete() {
 				ask(1)
@@ -116,19 +157,19 @@ func (q enquirer) gather(ctx context.Context, checker *Checker) (badNews bool, _
 		case <-time.After(enquiryAlone):
 			// Even after a majority has said that she has not voted, the last replica has had this moment to say otherwise.
 			if len(unasked) == 0 && checker.Settled() {
-				return badNews, nil
+				return heard, nil
 			}
 			ask(1)
 		}
 	}
 	if !checker.Settled() {
-		return false, failure
+		return hearsay{}, failure
 	}
-	return badNews, nil
+	return heard, nil
 }
 
-// fate returns why no ballot of the credential counts in a referendum, or Pending.
-func (e *Enquiry) fate(referendum int) Standing {
+// Fate returns why no ballot of the credential counts in a referendum, or Pending.
+func (e *Enquiry) Fate(referendum int) Standing {
 	switch {
 	case slices.Contains(e.Withdrawn, referendum):
 		return VoteWithdrawn
@@ -142,10 +183,10 @@ func (e *Enquiry) fate(referendum int) Standing {
 
 // A checkAnswer is what one replica has sent, unverified.
 type checkAnswer struct {
-	keys    []byte
-	frames  [][]byte
-	badNews bool // its briefing says that a ballot does not count
-	err     error
+	hearsay
+	keys   []byte
+	frames [][]byte
+	err    error
 }
 
 func (q enquirer) askToCheck(ctx context.Context, replica federation.ReplicaID) checkAnswer {
@@ -166,7 +207,8 @@ func (q enquirer) askToCheck(ctx context.Context, replica federation.ReplicaID) 
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })() // which only makes Receive return
 	e := q.enquiryOf(&briefing, time.Now())
-	a := checkAnswer{keys: briefing.Keys, badNews: slices.ContainsFunc(q.Referenda(), func(r int) bool { return e.fate(r) != Pending })}
+	badNews := slices.ContainsFunc(q.Referenda(), func(r int) bool { return e.Fate(r) != Pending })
+	a := checkAnswer{hearsay: hearsay{badNews, max(e.Skew, 0)}, keys: briefing.Keys}
 	for err = conn.Send(protocol.NewCheck(q.Manifest, &q.Key).Frame()); err == nil; {
 		var frame []byte
 		frame, err = receive(q.Manifest, conn)

@@ -145,6 +145,21 @@ func (c *count) askSlots(ctx context.Context, offices onWeb) {
 	}
 }
 
+// findFailure returns the failed office for whose sake a total leaves out some office, or nil if none can be found.
+// It asks those above only if that office has no seal, or cannot pass on theirs.
+func findFailure(ctx context.Context, offices onWeb, office, referendum int) *int {
+	chain := api.NewChain(offices.manifest, office, referendum)
+	if chain.Climb(ctx, offices, chain.Offices[:1]) != nil || !chain.Current || chain.Seals[0] == nil {
+		_ = chain.Climb(ctx, offices, chain.Offices[1:]) // silence shows no failure
+	}
+	if seal, gap := chain.Gap(offices.manifest); seal != nil {
+		return &gap.Office
+	}
+	c := count{Batch: api.Batch{Chain: chain}}
+	c.askSlots(ctx, offices)
+	return c.failed
+}
+
 // readCount is fetchCount for an archive, which holds seals and tiles.
 func readCount(ctx context.Context, archive api.Source, id batchID) count {
 	c := count{Batch: api.Batch{Chain: api.NewChain(archive.Manifest(), id.office, id.referendum)}}

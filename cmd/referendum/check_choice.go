@@ -104,7 +104,9 @@ func printChecked(m *federation.Manifest, c voter.Checked) bool {
 	case c.Verdict == voter.NotVoted:
 		words, well = notVotedWords, true
 	case c.Fate == voter.BelowFloor:
-		words = "not counted: it was still held at the close, because too few others had voted"
+		words = "not counted: " + droppedWords + paperAdvice(referendum)
+	case c.Fate == voter.Uncounted:
+		words = "not counted in the total: " + m.Offices[c.Failed].FullName() + " was recorded as failed"
 	default:
 		words, well = receiptWords(c.Receipt), true
 	}

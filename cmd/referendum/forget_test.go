@@ -76,3 +76,18 @@ func TestAWalletAndItsReceiptsForgetTheChoice(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckCodeThatCouldNotBePrintedIsKept(t *testing.T) {
+	long.Only(t)
+	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	_, vote := commandsOf(t, f, t.TempDir())
+	ann := f.Resident()
+	printedBy(t, func() {
+		defer stdout.err.Store(nil)
+		must.Do(os.Stdout.Close())
+		vote(exitHeld, ann, "ann", "--lodge", "rail=no")
+	})
+	if said := printedBy(t, func() { vote(exitHeld, ann, "ann") }); !strings.HasPrefix(said, "rail=no: ") || !strings.Contains(said, "Your check code is") {
+		t.Errorf("the next run should show the choice and the check code:\n%s", said)
+	}
+}

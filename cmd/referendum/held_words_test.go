@@ -29,23 +29,32 @@ func TestAVoterWhoseTownMissedTheFloorIsToldOfThePaperPolls(t *testing.T) {
 	config := voter.Config{Manifest: federationtest.New(federationtest.Flat(40, 40)).Manifest}
 	q := &config.Manifest.Referenda[0]
 	for _, q.PaperCloses = range []time.Time{{}, q.Closes.Add(time.Hour)} {
-		printed := printedBy(t, func() { printResult(config, voter.Result{Err: protocol.Refusal{Code: protocol.Stranded}}) })
-		if strings.Contains(printed, "can still vote on paper") == q.PaperCloses.IsZero() {
-			t.Errorf("with paper polls until %v, she is told: %s", q.PaperCloses, printed)
+		for _, printed := range []string{
+			printedBy(t, func() { printResult(config, voter.Result{Err: protocol.Refusal{Code: protocol.Stranded}}) }),
+			printedBy(t, func() { printChecked(config.Manifest, voter.Checked{Verdict: voter.Shown, Fate: voter.BelowFloor}) }),
+		} {
+			if strings.Contains(printed, "can still vote on paper") == q.PaperCloses.IsZero() {
+				t.Errorf("with paper polls until %v, she is told: %s", q.PaperCloses, printed)
+			}
 		}
 	}
 }
 
-// After the close an enquiry takes a majority, so no replica that lags can answer alone.
 func TestTheListOfQuestionsTellsOfAHeldBallot(t *testing.T) {
 	long.Only(t)
 	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	_, vote := commandsOf(t, f, t.TempDir())
 	ann := f.Resident()
 	vote(exitHeld, ann, "ann", "rail=yes")
+	config := must.Get(voter.NewConfig(f.Manifest, ann))
+	if printed := printedBy(t, func() { printQuestions(t.Context(), config) }); !strings.Contains(printed, "a ballot that is held") {
+		t.Errorf("before the close she is told: %s", printed)
+	}
 	f.CloseVote()
 	awaitTotals(t, f.Manifest)
-	if printed := printedBy(t, func() { printQuestions(t.Context(), must.Get(voter.NewConfig(f.Manifest, ann))) }); !strings.Contains(printed, "a ballot that is held") {
-		t.Errorf("she is told: %s", printed)
+	f.Manifest.Referenda[0].PaperCloses = f.Manifest.Referenda[0].Closes.Add(time.Hour) // only in her copy, for the advice
+	printed := printedBy(t, func() { printQuestions(t.Context(), config) })
+	if !strings.Contains(printed, "a ballot that is not counted") || !strings.Contains(printed, "vote on paper") || strings.Contains(printed, "counts only if") {
+		t.Errorf("after the close she is told: %s", printed)
 	}
 }

@@ -102,7 +102,9 @@ func (c *voteCmd) Run(ctx context.Context) error {
 	}
 	kept := !errors.Is(err, voter.ErrNotKept)
 	verdict := c.conclude(config, results, kept)
-	if kept {
+	if stdout.err.Load() != nil {
+		fmt.Fprintln(os.Stderr, "The answer could not be printed, so the wallet keeps your choices and any check code. Run the command again to see them.")
+	} else if kept {
 		forget(config, store, results)
 	}
 	return verdict
@@ -129,8 +131,10 @@ func voteAndAsk(ctx context.Context, config voter.Config, store voter.Store) ([]
 		recheck.Note(p)
 	})
 	if recheck.IsDue(results) {
-		if enquiry, err := voter.Enquire(ctx, config, transport); err == nil {
-			enquiry.Overrule(results)
+		enquiry, unheard := voter.Enquire(ctx, config, transport)
+		enquiry.Overrule(results)
+		if (unheard != nil || enquiry.Unseconded) && slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Saved }) {
+			fmt.Fprintln(os.Stderr, "Too few of your office's servers have answered to say whether the vote still stands.")
 		}
 	}
 	return results, err

@@ -66,9 +66,7 @@ func printResult(config voter.Config, result voter.Result) {
 	case protocol.Cancelled:
 		fmt.Fprint(stdout, "\n  "+cancelledWords)
 	case protocol.Stranded:
-		if !referendum.PaperCloses.IsZero() {
-			fmt.Fprint(stdout, "\n  If your office's paper polls are open, you can still vote on paper.")
-		}
+		fmt.Fprint(stdout, paperAdvice(referendum))
 	case protocol.Served:
 		if errors.Is(result.Err, voter.ErrHeldElsewhere) {
 			fmt.Fprint(stdout, "\n  "+heldElsewhere)
@@ -80,6 +78,16 @@ func printResult(config voter.Config, result voter.Result) {
 		fmt.Fprint(stdout, "\n  "+words)
 	}
 	fmt.Fprintln(stdout)
+}
+
+const droppedWords = "it was still held at the close, because too few others had voted"
+
+// paperAdvice is a further line for a voter whose ballot has missed the floor. It is empty if no paper poll outlasts the online one.
+func paperAdvice(r *federation.Referendum) string {
+	if r.PaperCloses.IsZero() {
+		return ""
+	}
+	return "\n  If your office's paper polls are open, you can still vote on paper."
 }
 
 var noticeWords = map[voter.Notice]string{
@@ -110,11 +118,13 @@ func printQuestions(ctx context.Context, config voter.Config) {
 			fmt.Fprintf(stdout, " %s\n ", strings.Join(wording.Paragraphs(), "\n  "))
 		}
 		fmt.Fprintf(stdout, " options: %s\n  %s\n", strings.Join(r.Options, ", "), openingHours(m, r.Opens, enquiry.Closes[i]))
-		switch {
-		case slices.Contains(enquiry.Withdrawn, i):
+		switch fate := enquiry.Fate(i); {
+		case fate == voter.VoteWithdrawn:
 			fmt.Fprintln(stdout, "  Officials have withdrawn the vote, and no ballot that was cast in it counts. If it is held again, you must vote again.")
-		case slices.Contains(enquiry.Cancelled, i):
+		case fate == voter.Withdrawn:
 			fmt.Fprintln(stdout, "  Officials have cancelled this code. "+cancelledWords)
+		case fate == voter.BelowFloor:
+			fmt.Fprintf(stdout, "  This code has cast a ballot that is not counted: %s. If it was not yours, tell your office.%s\n", droppedWords, paperAdvice(r))
 		case slices.Contains(enquiry.BelowFloor, i):
 			fmt.Fprintln(stdout, "  "+floorWords(m, i))
 		case slices.Contains(enquiry.Voted, i):
@@ -128,6 +138,8 @@ func printQuestions(ctx context.Context, config voter.Config) {
 	switch {
 	case err != nil:
 		fmt.Fprintf(stdout, "\nThe office did not say whether this code has voted: %v\n", err)
+	case enquiry.Unseconded:
+		fmt.Fprintln(stdout, "\nToo few of the office's servers agree on whether this code has voted.")
 	case enquiry.NotOnRoll:
 		fmt.Fprintln(stdout, "\nThis code is not on the office's roll. Contact your office.")
 	}

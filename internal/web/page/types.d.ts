@@ -43,7 +43,7 @@ interface Second {
   office: string;
   /** As in Visit. They are never stored. */
   receipts: string;
-  found: { referendum: number; state: "saved" | "held" | "notVoted" | "alarm" | "withdrawn" | "voteWithdrawn" | "belowFloor"; choice?: number }[];
+  found: { referendum: number; state: "saved" | "held" | "notVoted" | "alarm" | "withdrawn" | "voteWithdrawn" | "belowFloor" | "uncounted"; choice?: number; failed?: string }[];
 }
 
 /** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */

@@ -31,6 +31,7 @@ type foundView struct {
 	Referendum int    `json:"referendum"`
 	State      string `json:"state"`
 	Choice     *int   `json:"choice,omitempty"`
+	Failed     string `json:"failed,omitempty"` // the name of the office, if the state is "uncounted"
 }
 
 // checkChoices takes a code, and the check codes as typed, one a line.
@@ -56,6 +57,9 @@ func (c *client) checkChoices(args []js.Value) (any, error) {
 		one := foundView{Referendum: checked.Referendum, State: stateOfChecked(checked)}
 		if checked.Verdict == voter.Shown {
 			one.Choice, results = shownChoice(checked.Choice), append(results, voter.Result{Receipt: checked.Receipt})
+		}
+		if checked.Fate == voter.Uncounted {
+			one.Failed = m.Offices[checked.Failed].FullName()
 		}
 		view.Found = append(view.Found, one)
 	}

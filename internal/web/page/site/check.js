@@ -36,7 +36,7 @@ export function drawFound() {
   return [text(alarm ? "second.alarmTitle" : shown ? "second.foundTitle" : "second.noneTitle"),
     alarm && paragraph(text("second.alarmHelp", { office }), "card notice bad"),
     shown && paragraph(text("second.compare", { office }), "card notice"),
-    ...found.map(({ referendum, state, choice }) => questionCard(referendum, choice, verdictOf(state, office))),
+    ...found.map(({ referendum, state, choice, failed }) => questionCard(referendum, choice, verdictOf(state, failed ?? office))),
     actions(leaveButton(), receipts !== "" && button("check", text("done.check"), () => check(receipts)))];
 }
 
@@ -46,7 +46,7 @@ export function drawFound() {
  * @param {string} office
  */
 function verdictOf(state, office) {
-  const keys = { withdrawn: "problem.cancelled", voteWithdrawn: "check.voteWithdrawn", belowFloor: "check.belowFloor", held: "question.held" };
+  const keys = { withdrawn: "problem.cancelled", voteWithdrawn: "check.voteWithdrawn", belowFloor: "check.belowFloor", uncounted: "check.uncounted", held: "question.held" };
   const key = /** @type {Record<string, string>} */ (keys)[state] ?? `second.${state}`;
   return paragraph(text(key, { office }), state === "saved" ? "" : state === "held" ? "held" : "bad");
 }

@@ -1,0 +1,15 @@
+# The second device called a ballot saved that is in no total
+
+**Found by** a model that had not written the code, on real processes.
+
+**How it showed.** A town was down at the close, was recorded as failed, and came back. `check-choice` said "saved" and exited with 0, while `verify` exited with 2.
+
+**Cause.** The check went only by the town's briefing, which has no word of a failure.
+
+**Fix.** After the closing time, by the device's clock or any replica's, `voter.Check` reads the town's chain of seals. If that settles nothing it reads those of the offices above, and their slots. It does so before it uses a check code, so no request depends on what it finds. The page's check shares this code.
+
+**Cost.** A check after the close makes one more request for each question, and several while seals are missing. A silent replica costs it 10 s, once.
+
+**What is left.** If no office that knows of the failure answers, the check still says only that the ballot is saved. The page's words for this case have no test in a browser.
+
+**Test.** `voter.TestACheckFindsThatTheTotalLeavesItsOfficeOut`.
