@@ -151,7 +151,7 @@ func TestOfficeThatIsWipedWithAKeeperGoesOnByOrder(t *testing.T) {
 // The officials take a keeper for gone that alone has the last entry of their restored office, and is slow to give it.
 func TestMistakenOrderLosesNothingThatTheKeeperIsThereToName(t *testing.T) {
 	g, restore := onlyOneOfficeHears(t, false, time.Second)
-	g.Drop = isFetch
+	g.Drop, g.acceptsLoss = isFetch, true
 	restore()
 	if done, err := g.order(g.keepers[0], g.machines...); done || err != nil {
 		t.Errorf("the order has had an effect; error: %v", err)
