@@ -194,3 +194,18 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Not yet |
 | `simulation.TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` | A leader dates a stall by its last turn, and the test needed one by chance in the 50 ms after the closing time. It failed with seven seeds of eight | The same test, seed and limits, with that turn made. It passes with all eight | Not yet |
 | `TestTheListOfQuestionsTellsOfAHeldBallot` | After a close below the floor it demanded the words "a ballot that is held", which is [the bug](bugs/dropped-ballot-was-listed-as-held.md) | Those words before the close. After it, that the ballot is not counted, and the advice on paper | Not yet |
+
+### The check of the tests that the keepers' new rule replaced
+
+A model that had not written the rule compared these with their old forms. A third mended them, and nobody has checked its changes yet.
+
+| Test | What the check found | Now |
+| --- | --- | --- |
+| `TestChainThatAnOrderAbandonedReplacesNoLaterEntry` | Looser. It waited a minute between its rounds, in place of 15 s | 15 s again. The minute had hidden [a bug](bugs/leave-out-confirmed-what-was-not-so.md) |
+| `TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice` | Looser. It had dropped the stall after a leader's death | `…ServesNoMajorityWithoutItsLeader` demands that stall, and service once the replica is back and the order is given again |
+| `TestLostWaiverStallsNoOrder` | Looser. It dropped waivers for one heartbeat, in place of 20 s | 20 s again. The heartbeat had hidden [a bug](bugs/lost-waivers-unseated-the-leader.md) |
+| The orders in the tests of `replica` | Looser. All accepted a loss, so no storm saw a refusal or a mark | They are plain. One that is refused is given again with the loss accepted, and must then leave a mark. Two still accept one from the first: `TestMistakenOrderLosesNothing…`, for which that is the harder case, and `TestOrderForOneOfFourKeepersExcusesNoOther`, whose office learns of its loss after the order. `TestStormWithOrdersAfterAKnownLoss` is new |
+| `TestRecovery` | As strict, by reading. Only its set-up changed, from one order at each office to one for each lost keeper | Unchanged |
+| `TestARebuiltOfficeLeavesOutALostKeeper` | Stricter, by reading. It demands the refusal of the guide's plain order, and then the same service. It no longer shows that command succeed, and does not look for the mark. `TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper` has a plain order, and `TestSealsNameATownThatHasAcceptedALoss` the mark | Unchanged |
+| The scenario *long-line-failover* | As strict, by reading. It has three orders in place of one, at the same time, with the same seed, load, faults and limit | Unchanged |
+| The simulation's check that no sound replica stops | Wrong. It [blamed a replica that a server opens anew](bugs/simulation-blamed-an-outdated-replica.md) | It allows that one error, on a machine with a twin or a moved clock |
