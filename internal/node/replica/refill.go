@@ -37,7 +37,7 @@ func (r *Replica) canSpareKeepers(keepers smallset.Set) bool {
 func (r *Replica) canSpareFollower(follower int) bool {
 	working := 1
 	for i := range r.peers {
-		if r.isPeer(i) && i != follower && !r.isMissing(i) && !r.peers[i].aside && r.consent.synced[i] >= r.panel.told.Index {
+		if r.isPeer(i) && i != follower && !r.isMissing(i) && !r.peers[i].aside && r.consent.synced[i] >= max(r.panel.told.Index, r.applied) {
 			working++
 		}
 	}

@@ -296,3 +296,15 @@ func TestLeaderThatWasCutOffIsRefilledAtOnce(t *testing.T) {
 	mend()
 	g.awaitBacklog(3*time.Second, g.machines[0])
 }
+
+// Until its first entry counts, a leader's last note is its claim, which every follower seems to have reached.
+func TestNewLeaderHoldsBackNoFollowerThatItNeeds(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.settle()
+	mend := g.sever(g.machines[3:], g.machines[:3])
+	g.leaveBehind()
+	setQueue(timing.ShortQueue, g.machines[3:]...)
+	g.machines[0].Kill()
+	mend()
+	g.await("a successor's entry", 10*time.Second, func() bool { return g.leader() > 0 })
+}
