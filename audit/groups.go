@@ -24,7 +24,11 @@ func (r *Report) endLapsedCertificates(m *federation.Manifest) {
 		if !paper.RestsOnTexts() {
 			continue
 		}
-		initiative, counter := decisions[group.Referenda()[federation.Initiative]], decisions[group.Referenda()[federation.CounterProposal]]
+		initiative, hasInitiative := decisions[group.Referenda()[federation.Initiative]]
+		counter, hasCounter := decisions[group.Referenda()[federation.CounterProposal]]
+		if at.office == m.Referenda[at.referendum].District && (!hasInitiative || !hasCounter) {
+			r.Notes = append(r.Notes, "the certificate of "+m.Referenda[at.referendum].ID+" lapses if both texts are carried, and they were not both audited")
+		}
 		if now := paper.Given(initiative, counter); initiative.Binding && counter.Binding && !now.Certified {
 			r.papers[at] = Paper{Canvass: now}
 		}

@@ -87,7 +87,9 @@ func TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown(t *testing.T) {
 		sealRuns(v.Network, 0)
 		sealRuns(v.Network, 2)
 		v.seal = v.SealParent(f.Manifest.Top, 0)
-		v.file(rt.PaperCount(f, "M0", 0, 0, 0), rt.Via(rt.Revised(rt.PaperCount(f, returned, 0, 0, 0), 2), f.Manifest.Top))
+		empty := rt.PaperCount(f, returned, 0, 0, 0)
+		empty.Withdrawn = returned == "M1"
+		v.file(rt.PaperCount(f, "M0", 0, 0, 0), rt.Via(rt.Revised(empty, 2), f.Manifest.Top))
 		unregistered := rt.Revised(rt.PaperCount(f, "M0", 60, 10, 0), 2)
 		unregistered.Registered = 0
 		v.file(unregistered)

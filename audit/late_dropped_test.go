@@ -146,3 +146,18 @@ func TestTheAuditOfPaperListsLateCancellations(t *testing.T) {
 		t.Errorf("the orders are %s", got)
 	}
 }
+
+// The six dropped ballots of B have all given way to paper, but B cannot be asked.
+func TestNoReasonForSomethingElseTakesATownsLateOrdersForNone(t *testing.T) {
+	t.Parallel()
+	v := newLateVote(t, federation.LodgingVersion, func(desk *rt.Desk) []*record.Order {
+		return []*record.Order{desk.Registration(places(0, 30)...)}
+	})
+	v.file(rt.PaperCount(v.Federation, "A", 24, 21, 0), rt.PaperCount(v.Federation, "B", 15, 15, 0))
+	v.StopOffice(village)
+	for reason, isRefused := range map[string]bool{"Because D has failed": true, "B is gone for good.": false} {
+		if _, err := canvass.DraftCertificate(t.Context(), v.Client(), 0, reason, time.Second); (err != nil) != isRefused {
+			t.Errorf("with the reason %q: %v", reason, err)
+		}
+	}
+}

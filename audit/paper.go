@@ -230,7 +230,7 @@ func (a auditor) canvass(at place, books map[place]*record.Book) {
 	if later := book.Len() - inForce.Len() - 1; later > 0 {
 		a.note(at, "%d returns came after the certificate, and are no part of the result", later)
 	}
-	if err := a.checkExcused(seal.Seal, inForce, book.LastCertificate()); err != nil {
+	if err := cmp.Or(inForce.CheckWithdrawals(seal.Seal), a.checkExcused(seal.Seal, inForce, book.LastCertificate())); err != nil {
 		a.fail(at, invalidError{err})
 		return
 	}

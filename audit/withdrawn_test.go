@@ -49,3 +49,20 @@ func TestTheAuditOfPaperKeepsTheWithdrawalOfAFailedTown(t *testing.T) {
 		}
 	}
 }
+
+// The village B has told only the district of its withdrawal. Its province has recorded it as failed, and takes its count.
+func TestTheAuditOfPaperFindsAWithdrawnTownsCountThatItsProvinceTook(t *testing.T) {
+	t.Parallel()
+	v := paperVote{Network: publictest.Start(t, federationtest.New(paperSpec()))}
+	sealRuns(v.Network, town)
+	v.SealParent(province, 0)
+	v.seal = v.SealParent(top, 0, village)
+	f, h := v.Federation, rt.Uncounted(v.Federation, "H", 4, "A")
+	v.file(h, rt.Hosting(rt.PaperCount(f, "A", 60, 0, 0), h), rt.Via(rt.PaperCount(f, "C", 30, 0, 0), top), rt.Via(rt.Uncounted(f, "B", 5, ""), province))
+	if _, err := v.published(top).Book.Certify(v.seal, "B has failed"); !strings.Contains(fmt.Sprint(err), "withdrawn in B") {
+		t.Errorf("certifying gives %v", err)
+	}
+	if _, report := v.audit(t, "forged, with a count that passed a withdrawal by"); !strings.Contains(fmt.Sprint(report.Findings), "withdrawn in B") {
+		t.Errorf("found %q", report.Findings)
+	}
+}

@@ -126,7 +126,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [vote-secrets](vote-secrets.md) | Secrets for one vote, a locked backup, and their destruction | Current |
 | [inventory](inventory.md) | Many offices on the hosts of a few operators | Current |
 | [set-up](set-up.md) | One tree, and rolls that serve one vote | Superseded in part: [vote-secrets](vote-secrets.md) replaced its lasting keys |
-| [three-commands](three-commands.md) | A town's set-up from one file of settings, and the organiser's view | Current |
+| [three-commands](three-commands.md) | A town's set-up from one file of settings, and the organiser's view | Not in the product: [a patch](three-commands-and-pdf.patch) has it |
 | [residents](residents.md) | Reading 22 million rows | Current |
 | [orders](orders.md) | Cancellations and extensions | Current |
 | [desk](desk.md) | Cards, paper after the close, reinstatements, newcomers and moves | Current |
@@ -141,7 +141,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [only-what-is-known](only-what-is-known.md) | Outcomes before paper, and closing times above a town | Current |
 | [fewer-guesses](fewer-guesses.md) | Names, titles, footers and addresses | Current |
 | [officials](officials.md) | Replacing an official in mid-vote | Current |
-| [letters](letters.md) | Printing a million letters, with a barcode, and as PDF | Current |
+| [letters](letters.md) | Printing a million letters, with a barcode, and as PDF | Current, but PDF is only in [a patch](three-commands-and-pdf.patch) |
 | [results](results.md) | Results and the monitor | Current |
 | [proofs](proofs.md) | Checking a ballot by its batch | Current |
 | [audit](audit.md) | The audit and the archive | Current, but only its last figures are of encrypted ballots |

@@ -23,6 +23,8 @@ The barcode is one dashed line in SVG, of about 300 bytes. Chromium printed 500 
 
 ## PDF files for a print shop
 
+This is not in the product. [The patch](three-commands-and-pdf.patch) has it, and applies to commit 2b6b4e6e.
+
 A city's letters were hundreds of HTML files, each to be printed from a browser, and all in one language.
 
 | Option | Result |

@@ -209,3 +209,4 @@ A model that had not written the rule compared these with their old forms. A thi
 | `TestARebuiltOfficeLeavesOutALostKeeper` | Stricter, by reading. It demands the refusal of the guide's plain order, and then the same service. It no longer shows that command succeed, and does not look for the mark. `TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper` has a plain order, and `TestSealsNameATownThatHasAcceptedALoss` the mark | Unchanged |
 | The scenario *long-line-failover* | As strict, by reading. It has three orders in place of one, at the same time, with the same seed, load, faults and limit | Unchanged |
 | The simulation's check that no sound replica stops | Wrong. It [blamed a replica that a server opens anew](bugs/simulation-blamed-an-outdated-replica.md) | It allows that one error, on a machine with a twin or a moved clock |
+| `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` | In its forged case the withdrawn village's return did not say that it was withdrawn, and no certificate is made beside such a return any more | That return says so. The demand is the same | Not yet |

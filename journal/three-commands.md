@@ -1,5 +1,7 @@
 # A town's set-up in three commands
 
+This is a feature, and was kept out of a release that only fixes bugs. [The patch](three-commands-and-pdf.patch) has it, and applies to commit 2b6b4e6e.
+
 ## The problem
 
 A model that set up a province from the manual of 0.10.0 counted 16 commands and 12 hand-overs for each town. It typed the options for the list's columns again for each import, and the fingerprint three times. The organiser learnt of missing papers from `freeze`, which stops at the first kind of fault.

@@ -95,6 +95,9 @@ func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error)
 	if err := b.checkUndisputed(); err != nil {
 		return nil, cannotFile("%v", err)
 	}
+	if err := b.CheckWithdrawals(seal.Seal); err != nil {
+		return nil, err
+	}
 	checkComplete := b.checkComplete
 	if version1 {
 		checkComplete = b.checkCompleteV1

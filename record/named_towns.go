@@ -137,3 +137,16 @@ func (s *Seal) checkNamedTowns(m *federation.Manifest) error {
 	}
 	return nil
 }
+
+// CheckWithdrawals makes sure that no count stands of a town that a seal names as withdrawn.
+// An office beneath may have taken one, if it had missed that withdrawal.
+func (b *Book) CheckWithdrawals(s *Seal) error {
+	for _, office := range s.WithdrawnAt {
+		for _, town := range PossibleTowns(b.m, office, b.Referendum) {
+			if r := b.Standing(town); r != nil && !r.Withdrawn {
+				return cannotFile("the vote was withdrawn in %s, whose return does not say so. Hand a recount of it to %s", town.ID(b.m), b.m.Offices[s.Office].ID)
+			}
+		}
+	}
+	return nil
+}

@@ -265,6 +265,7 @@ export class Book {
   checkRegisters(seal, registers) {
     let unknown;
     for (const town of this.townsOf(this.office)) {
+      must((this.standing(town)?.withdrawn ?? true) || !seal.withdrawnAt.includes(town.office), "it counts a return although the vote was withdrawn");
       const [made, register] = [this.settled(town), registers.get(town.office)];
       if (!made || !register || seal.gaps.some((gap) => within(town.office, gap))) continue;
       if (!register.sealOnly) this.checkRegister(made, register, true);

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"referendum/api/remote"
 	"referendum/audit"
@@ -61,7 +63,7 @@ func (c Counter) stillHolds(ctx context.Context, book *record.Book, last *record
 }
 
 // readVoided tells a book what the late orders of the towns below their floor have done, where no seal says it.
-// The outcome may depend on a town that cannot be read. Only with a reason are all its listed voters then taken as dropped.
+// The outcome may depend on a town that cannot be read. Only with a reason that names it are all its listed voters then taken as dropped.
 func readVoided(ctx context.Context, client *remote.Client, book *record.Book, seal *record.Seal, reason string) error {
 	m := client.Manifest()
 	towns := seal.MayHaveDropped(m)
@@ -76,12 +78,18 @@ func readVoided(ctx context.Context, client *remote.Client, book *record.Book, s
 	book.KnowVoided(seal, voided)
 	stated, _ := book.Decide(seal).Stated()
 	for _, town := range towns {
-		if _, known := voided[town]; !known && stated == nil && reason == "" {
+		id := m.Offices[town].ID
+		if _, known := voided[town]; !known && stated == nil && !names(reason, id) {
 			return fmt.Errorf("only the orders of %s tell how many of its dropped ballots gave way to paper, and they could not be read. "+
-				"Have it started, or give a reason to take none as having done so", m.Offices[town].ID)
+				"Have it started, or name it in the reason to take none as having done so", id)
 		}
 	}
 	return nil
+}
+
+// names reports whether an office's id is a word of a text.
+func names(text, id string) bool {
+	return slices.Contains(strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '-' && r != '_' }), id)
 }
 
 // withDropped is [record.SignedSeal.WithDropped]. No certificate is made if it lacks a seal that it needs.

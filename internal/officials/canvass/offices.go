@@ -85,6 +85,9 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 	if err := c.askAll(ctx, k, roles); err != nil {
 		return k, err
 	}
+	if err := c.checkNotWithdrawnAbove(ctx, rows); err != nil {
+		return k, err
+	}
 	c.askForRulings(ctx, k, rows)
 	hosts := map[shelf]role{}
 	for _, host := range k.unheardHosts(rows) {
@@ -95,6 +98,26 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 		return asked
 	})
 	return k, c.askAll(ctx, k, hosts)
+}
+
+// checkNotWithdrawnAbove refuses to hand a return to an office between the town and the district, if the
+// district's seal names the town as withdrawn. That office may have missed the withdrawal.
+func (c Counter) checkNotWithdrawnAbove(ctx context.Context, rows []Row) error {
+	m, seals := c.Offices.Manifest(), map[int]*record.SignedSeal{}
+	c.Timeout = min(c.Timeout, passedByWait)
+	for _, row := range rows {
+		district := m.Referenda[row.Referendum].District
+		if row.HandedTo == row.Town.Office || row.HandedTo == district {
+			continue
+		}
+		if _, asked := seals[row.Referendum]; !asked {
+			seals[row.Referendum], _ = c.sealOf(ctx, shelf{district, row.Referendum}) // without one, the certificate makes this check
+		}
+		if seal := seals[row.Referendum]; seal != nil && slices.Contains(seal.WithdrawnAt, row.Town.Office) {
+			return fmt.Errorf("%sthe vote was withdrawn in %s, so hand its return to %s", row.Where, row.Town.ID(m), m.Offices[district].ID)
+		}
+	}
+	return nil
 }
 
 // addPath adds every office that can have taken a return of a town.
