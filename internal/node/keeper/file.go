@@ -95,11 +95,21 @@ func loadFile(records *disklog.RecordFile, quota int64, plot *plot, resumes bool
 		f.memory = first
 	}
 	f.memory.Known = f.memory.Known && !isDamaged
-	if f.synced = f.contents; isNew || isDamaged {
+	switch f.synced = f.contents; {
+	case isNew:
 		f.queueInterim(f.memory)
-		err = f.sync()
+	case isDamaged:
+		// The damage is all that shows the loss, so it is cut off only once the memory says so too.
+		offset := f.tail
+		f.tail = records.OpeningSize()
+		if err := f.moveMemoryTo(offset); err != nil {
+			return f, err
+		}
+		f.queuedAt, f.lastMark, f.synced = f.tail, f.marked, f.contents
+	default:
+		return f, nil
 	}
-	return f, err
+	return f, f.sync()
 }
 
 func (f *file) loadRecord(payload []byte, at disklog.Place) error {
