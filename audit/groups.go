@@ -27,7 +27,10 @@ func (r *Report) endLapsedCertificates(m *federation.Manifest) {
 		initiative, hasInitiative := decisions[group.Referenda()[federation.Initiative]]
 		counter, hasCounter := decisions[group.Referenda()[federation.CounterProposal]]
 		if at.office == m.Referenda[at.referendum].District && (!hasInitiative || !hasCounter) {
-			r.Notes = append(r.Notes, "the certificate of "+m.Referenda[at.referendum].ID+" lapses if both texts are carried, and they were not both audited")
+			r.Findings = append(r.Findings, Finding{
+				Kind: Unreachable, Office: m.Offices[at.office].ID, Referendum: m.Referenda[at.referendum].ID,
+				Detail: "its certificate lapses if both texts of its group are carried, so those must be audited with it",
+			})
 		}
 		if now := paper.Given(initiative, counter); initiative.Binding && counter.Binding && !now.Certified {
 			r.papers[at] = Paper{Canvass: now}

@@ -4,6 +4,6 @@
 
 **Cause.** A certificate of `not_needed` lapses once both texts are carried. An audit of the tie-break alone cannot know that, and did not say so.
 
-**Fix.** It has a note that says so. Its status is still 0, since all that it was asked to read is right.
+**Fix.** Such an audit is incomplete, and says that the texts must be audited with it.
 
-**Test.** None but the script that showed it.
+**Test.** `canvass.TestATieBreakIsOpenedOnlyIfBothTextsPass`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -48,6 +49,13 @@ func TestATieBreakIsOpenedOnlyIfBothTextsPass(t *testing.T) {
 		got[1] = fmt.Sprint(counter.CheckNeeded(t.Context(), must.Get(counter.Ask(t.Context(), nil)), []canvass.Draft{{Return: rt.Returned(f, opened).Return}}))
 		if !strings.Contains(got[0], want[0]) || !strings.Contains(got[1], want[1]) {
 			t.Errorf("with %d of 40 for the counter-proposal, certifying and opening give %q, want %q", forCounterProposal, got, want)
+		}
+		if err == nil {
+			n.File(rt.Certified(f, c.Certificate))
+			alone := must.Get(audit.Run(t.Context(), n.Client(), audit.Options{Referenda: []int{tieBreak}}))
+			if !strings.Contains(fmt.Sprint(alone.Findings), "lapses") {
+				t.Errorf("an audit of the tie-break alone finds %q", alone.Findings)
+			}
 		}
 	}
 }
