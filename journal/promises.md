@@ -194,6 +194,7 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Not yet |
 | `simulation.TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` | A leader dates a stall by its last turn, and the test needed one by chance in the 50 ms after the closing time. It failed with seven seeds of eight | The same test, seed and limits, with that turn made. It passes with all eight | Not yet |
 | `TestTheListOfQuestionsTellsOfAHeldBallot` | After a close below the floor it demanded the words "a ballot that is held", which is [the bug](bugs/dropped-ballot-was-listed-as-held.md) | Those words before the close. After it, that the ballot is not counted, and the advice on paper | Not yet |
+| `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` | In its forged case the withdrawn village's return did not say that it was withdrawn, and no certificate is made beside such a return any more | That return says so. The demand is the same | Not yet |
 
 ### The check of the tests that the keepers' new rule replaced
 
@@ -209,4 +210,3 @@ A model that had not written the rule compared these with their old forms. A thi
 | `TestARebuiltOfficeLeavesOutALostKeeper` | Stricter, by reading. It demands the refusal of the guide's plain order, and then the same service. It no longer shows that command succeed, and does not look for the mark. `TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper` has a plain order, and `TestSealsNameATownThatHasAcceptedALoss` the mark | Unchanged |
 | The scenario *long-line-failover* | As strict, by reading. It has three orders in place of one, at the same time, with the same seed, load, faults and limit | Unchanged |
 | The simulation's check that no sound replica stops | Wrong. It [blamed a replica that a server opens anew](bugs/simulation-blamed-an-outdated-replica.md) | It allows that one error, on a machine with a twin or a moved clock |
-| `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` | In its forged case the withdrawn village's return did not say that it was withdrawn, and no certificate is made beside such a return any more | That return says so. The demand is the same | Not yet |

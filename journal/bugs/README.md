@@ -13,10 +13,12 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An area of a valid vote was called withdrawn](an-area-of-a-valid-vote-was-called-withdrawn.md)
 - [Another question's gathering held a final batch, or sent it home](another-questions-gathering.md)
 - [The wallet learnt of an answer after it had left](answer-before-wallet.md)
+- [Any reason let `certify` take a town's unread orders for none](any-reason-ignored-a-towns-orders.md)
 - [An archive passed with an older paper total](archive-passed-with-an-older-total.md)
 - [`archive` called damage whole, and the verifiers exited differently](archive-statuses.md)
 - [A candidate and a follower each asked only once](asked-only-once.md)
 - [The audit called a waiver a certificate](audit-called-a-waiver-a-certificate.md)
+- [The audit of a tie-break alone passed a certificate that had lapsed](audit-of-a-tie-break-alone.md)
 - [The audit did not call an uncertified result provisional](audit-omitted-provisional.md)
 - [An audit's downloads cut each other off](audit-starves-its-own-downloads.md)
 - [Auditors held a town open until its hard stop](auditors-held-a-town-open.md)
@@ -39,6 +41,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A candidate that had every vote waited for ever, and named nobody](candidate-with-every-vote-waits-for-ever.md)
 - [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
+- [A check never found two replicas that had moved](check-never-found-moved-replicas.md)
+- [The second device called a ballot saved that is in no total](check-passed-a-failed-town.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [A rebuilt parent waited for seals that were never sent to it](child-never-resends-its-seal.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
@@ -70,6 +74,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
 - [A province that was only cut off from its parent was recorded as failed](cut-off-province-recorded-as-failed.md)
+- [One cut-off replica hid a withdrawal, a cancellation and a used code](cut-off-replica-hid-a-withdrawal.md)
 - [A cutoff could cut a town off from all other offices](cutoffs-split-the-keys.md)
 - [One flipped bit barred the destruction of a replica's secrets](damaged-log-barred-destruction.md)
 - [One flipped bit cost all later proofs, with no alarm](damaged-proofs.md)
@@ -89,9 +94,11 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`secrets destroy` took a damaged log for a short one](destroy-reads-past-a-damaged-log.md)
 - [`secrets destroy` took an archive from before the last certificate](destroy-took-a-stale-archive.md)
 - [`secrets destroy` took an old archive of a corrected vote](destroy-took-a-stale-replaced-archive.md)
+- [The record of destruction overlooked the directories that init had made](destruction-record-overlooks-init.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
 - [A killed `vote` left a hidden copy of the choices for good](drafts-outlived-the-wallet.md)
+- [The list of questions said that a dropped ballot might still count](dropped-ballot-was-listed-as-held.md)
 - [One leader could close a vote at any time](early-close.md)
 - [One fast clock kept an early declaration until the close](early-declaration-kept-by-fast-clock.md)
 - [Voters who came back early used up a gathering](early-return-splits-the-gathering.md)
@@ -130,6 +137,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [With little overtime a final run started too late, or with too few](final-run-starts-too-late.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
+- [A flood shut voters out by claiming to be an official](flood-claims-to-be-an-official.md)
 - [A flood passed by naming credentials, or by not reading](flood-copies-the-roll.md)
 - [A voter said that a running replica was missing](follower-blames-a-running-replica.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
@@ -161,12 +169,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
 - [An interrupted `test cast` made a sound office fail its test](interrupted-test-cast.md)
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
+- [A keeper could forget a term, and still say that it knew](keeper-forgot-its-own-damage.md)
 - [A keeper was healthy before its neighbour could restart on its word](keeper-ready-before-it-is-assured.md)
 - [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
 - [A town's keepers destroyed their secrets before its notice was archived](keepers-destroy-loses-a-notice.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
+- [A killed relock or destroy could still not be repeated](killed-relock-or-destroy-again.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
@@ -241,7 +251,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Six faults in the new guards of corrections and desks](new-guards-refused-honest-officials.md)
 - [A server's new key cost a slow voter her vote](new-key-costs-a-slow-voter.md)
 - [A new leader missed the voters whom a closed question had served](new-leader-misses-a-closed-questions-voters.md)
+- [A new leader held back the followers that it needed](new-leader-starved-its-followers.md)
 - [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
+- [The next vote could take the servers of an extended one](next-vote-ignored-an-extension.md)
 - [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
 - [The ninth moved ballot had no receipt](nine-moved-ballots.md)
 - [Behind a name server that ignores AAAA, sound offices were called silent](no-answer-to-aaaa.md)
@@ -465,7 +477,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A voter whom no door could date was called a latecomer](undatable-voter-is-called-late.md)
 - [An extension that a town never carried out locked its count](undone-extension-locks-the-count.md)
 - [Unfinished POSTs shut officials out](unfinished-posts-shut-out-officials.md)
+- [Unfinished requests filled the page's server, or ended it](unfinished-requests-fill-the-pages-server.md)
 - [An open office refused punctual voters, and sealed clean](unheard-at-an-open-office.md)
+- [`vote` erased a check code that it could not print](unprinted-check-code-was-erased.md)
 - [What could not be read passed for nothing](unread-passed-for-none.md)
 - [A declaration that recorded no failure barred an extension](unrecorded-failure-bars-an-extension.md)
 - [Correcting a correction that had never run forgot the paper ballots](unstarted-correction-forgets-paper.md)
@@ -496,6 +510,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A withdrawn ballot stayed "not known yet" for ever](withdrawn-ballot-never-known.md)
 - [A reinstated voter chose no, and her withdrawn yes was counted](withdrawn-choice-cast-again.md)
 - [A withdrawn town blocked the certificate](withdrawn-town-blocked-the-certificate.md)
+- [A withdrawn town's paper counted through its region](withdrawn-towns-paper-passed-its-region.md)
 - [A typed 0 hid a withdrawn town, and an empty box passed for one](withdrawn-towns-were-guessed.md)
 - [A withdrawn vote told voters that their ballots were held](withdrawn-vote-still-said-held.md)
 - [`--without-orders` was believed of an office that ran](without-orders-for-a-running-office.md)
