@@ -1,0 +1,4 @@
+#!/bin/bash
+# repro.sh BINARY: see README.md. CONTROL=1 leaves the trigger out, and KEEP=DIR keeps the files. SOURCE is a checkout.
+here=$(cd "$(dirname "$0")" && pwd); export SOURCE=${SOURCE:?}
+PYTHONPATH=$OPEN/ops/lib exec python3 -B "$here/repro.py" "${1:?give the path of the referendum binary}"
