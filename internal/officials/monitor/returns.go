@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"referendum/api"
 	"referendum/internal/base/figure"
@@ -75,7 +76,12 @@ func (s *Snapshot) owing(referendum int, o *Office, paperExpected bool) []record
 func (s *Snapshot) returns(referendum, office int) *Returns {
 	m, q := s.Manifest, &s.Manifest.Referenda[referendum]
 	top := s.offices[office].Says(q.ID)
-	if top == nil || s.At.Before(s.lastPoll(referendum)) || s.At.Before(top.LastPoll()) || top.Embargoed || top.MayBeOpen != nil {
+	if top == nil || top.Embargoed || top.MayBeOpen != nil {
+		return nil
+	}
+	// Offices take returns by their own time, even if this machine's clock is behind.
+	now := slices.MaxFunc([]time.Time{s.At, s.offices[office].status.Time}, time.Time.Compare)
+	if now.Before(s.lastPoll(referendum)) || now.Before(top.LastPoll()) {
 		return nil
 	}
 	r, book, all := &Returns{Awaited: []string{}, Undelivered: []string{}}, cmp.Or(top.Returns, &api.ReturnsStatus{}), s.under(office)
