@@ -85,3 +85,22 @@ The whole command then passed on two cores in 872 s, in one run at 6d648fea. Its
 A run on another machine failed `TestTown` and the test of every fault, whose voters lagged by 2.8 and 1.0 s. In 0.10.0 the first had all 32 cores and the second a lane of its own, and the new layout had put both beside every other package on eight. The rehearsal's tests now follow the others, alone on those eight.
 
 `stale-line-note` may leave a fifth of its voters unserved. The rehearsal calls such a run void if its cores were over 90% busy, and the lanes that take idle time make them so. One run with 82% served failed in that way. So a scenario whose floor is under 95% no longer counts as light. No limit changed in either case.
+
+### A run on a busy machine, at e915b6ae
+
+Other work took 43 to 60% of the machine during this run, and the host stole 10 to 22%.
+
+| What failed | Cause |
+| --- | --- |
+| `checks/wipes` served 95.5%, against a floor of 98% | We put it down to the other work, since the scenario can use up its cores |
+| `TestPaper` | [A bug](bugs/paper-return-dated-by-the-wrong-clock.md) |
+| `compat.TestKeep` found no blame | Its jammer must be in a run to be blamed. The log has no jammed run, the jammer's ballot was counted, and the voting took the whole minute of the patience in place of 3 s. So we infer that the jammer and at least one other voter missed the run, at a load of 150, and lodged their ballots afterwards. That is right for the office, and the test does not allow for it. The test is unchanged, and can fail in this way again |
+
+`overload-32` passed with 63.5%, close to its floor of 60%. So we ran it in turn with 0.11.0, on a machine that did nothing else.
+
+| Commit | Served, with the seconds that the host stole from all cores together |
+| --- | --- |
+| 0.11.0 | 64.0% (330 s), 78.9% (21 s), 86.2% (6 s) |
+| e915b6ae | 80.1% (38 s), 67.8% (95 s), 80.9% (20 s) |
+
+The share follows the stolen time on both commits, and at the same stolen time they are within two points. Three runs each cannot show a smaller difference.

@@ -317,6 +317,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A dead paper voter still got her ballots, and they stayed owed](paper-key-could-not-die.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
+- [The monitor judged a paper return by its own machine's clock](paper-return-dated-by-the-wrong-clock.md)
 - [One paper voter had a whole list of ids refused](paper-voter-spoils-a-list-of-ids.md)
 - [A serving town was still recorded as failed](parent-alone-judges-a-town.md)
 - [A parent took its own trouble for a town's failure](parents-own-links-fail-a-town.md)

@@ -11,3 +11,5 @@
 **Not covered.** Nothing records where `secrets backup` or `rebuild` wrote, so an unnamed backup or a rebuilt directory is still overlooked. Nor can the command see another machine's disk.
 
 **Tests.** `TestTheLastCopiesIncludeThoseThatInitLeftBehind`, and the last step in the test of the guide to replacing an official.
+
+**Still open.** `init --replace` notes no directory, so the record overlooks a replacement that was made beside the keys. The script is `guards-record-overlooks-a-replacement`.

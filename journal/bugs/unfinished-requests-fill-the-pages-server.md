@@ -13,3 +13,5 @@
 **Cost.** A short answer over HTTP/2 ends with one more frame. That was not measured. By the figure above, streams can still take about 430 MB a core.
 
 **Tests.** `TestRequestsWithoutTheirBodiesKeepNoNewcomerWaiting`, `TestAConnectionIsInUseOnlyOnceItsBodyHasCome`, `TestUnreadAnswersAreBoundedOverAllConnections` and `TestOnlyAConnectionAboveItsShareIsClosedForStreams`.
+
+**Still open.** A model that had not written the fix ended the server again, under the same cap of 1 GiB. The bound counts requests, but a request with 400 tiny header fields takes far more than 13 kB once it is parsed. Its script is `guards-streams-still-end-the-pages-server`.
