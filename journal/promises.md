@@ -210,3 +210,12 @@ A model that had not written the rule compared these with their old forms. A thi
 | `TestARebuiltOfficeLeavesOutALostKeeper` | Stricter, by reading. It demands the refusal of the guide's plain order, and then the same service. It no longer shows that command succeed, and does not look for the mark. `TestAnOfficeAboveTheTownsTakesAnOrderToLeaveOutAKeeper` has a plain order, and `TestSealsNameATownThatHasAcceptedALoss` the mark | Unchanged |
 | The scenario *long-line-failover* | As strict, by reading. It has three orders in place of one, at the same time, with the same seed, load, faults and limit | Unchanged |
 | The simulation's check that no sound replica stops | Wrong. It [blamed a replica that a server opens anew](bugs/simulation-blamed-an-outdated-replica.md) | It allows that one error, on a machine with a twin or a moved clock |
+
+### Two tests of the voter's pace that were eased, and are strict again
+
+A model that had not written the pace found both. It also read three of the replaced tests above. It found `TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` justified, `TestStragglersAtABusyOfficeAddNoSecondWayBack` stricter, and `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` as strict.
+
+| Test | How it was eased | Now |
+| --- | --- | --- |
+| `TestNobodySleepsThroughTheHardStopOfAnOfficeThatHasRoom` | The office came back at least 8.5 s before its hard stop, in place of 5 s | It makes both demands, with the same seed. The easing had hidden [a bug](bugs/last-dials-were-too-far-apart.md) |
+| `TestTheLongerAVoterWaitsTheLessSheSends` | It allowed 13 dials and 55 packets, in place of 11 and 50 | 11 and 50 again, which the code meets |

@@ -47,7 +47,7 @@ So single dials alone do not end every collapse. In both of the last two runs th
 
 **Going by the device's clock** to know that the close is far off would help plans with a short last call. A clock that is slow would then cost a punctual voter her vote, so the clock only ever shortens a pause.
 
-**Halving the pauses before the hard stop** sent an office that stayed full up to 64% more dials than 0.11.0 did. Now a voter dials every 3 s for the last 8 s, and no oftener before.
+**Halving the pauses before the hard stop** sent an office that stayed full up to 64% more dials than 0.11.0 did. Now a voter dials every 2 s for the last 8 s, and no oftener before. The figures below were taken with 3 s, which [missed an office](bugs/last-dials-were-too-far-apart.md) that came back late.
 
 ## What a check of the change found
 

@@ -54,13 +54,13 @@ func shorten(pause time.Duration, luck uint64) time.Duration {
 	return pause - time.Duration(luck%uint64(pause/3+1))
 }
 
-// beforeHardStop shortens a pause that begins at some time, so that the voter dials enough doors once more just
-// before a hard stop, and has time to lodge. She does so only once, since the office may be as full as ever.
+// beforeHardStop shortens a pause that begins at some time, so that the voter dials enough doors just before a
+// hard stop, and has time to lodge. She hurries only in those last seconds, since the office may be as full as ever.
 func (p *pace) beforeHardStop(from, pause time.Duration) time.Duration {
 	for _, stop := range p.hardStops {
-		if from+timing.DialWait < stop {
+		if from+timing.MostPause < stop {
 			lastTry := stop - 2*timing.Reach - time.Duration(p.doors())*timing.DialWait
-			pause = min(pause, max(lastTry-from, 0)+timing.DialWait)
+			pause = min(pause, max(lastTry-from, 0)+timing.MostPause)
 		}
 	}
 	return pause

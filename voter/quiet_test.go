@@ -126,8 +126,8 @@ func TestTheLongerAVoterWaitsTheLessSheSends(t *testing.T) {
 		}{
 			{shortLastCall, nil, 35, 180},
 			{shortLastCall, holdsATicket, 35, 180},
-			{defaultLastCall, nil, 13, 55},
-			{defaultLastCall, holdsATicket, 13, 55},
+			{defaultLastCall, nil, 11, 50},
+			{defaultLastCall, holdsATicket, 11, 50},
 		} {
 			dials, packets, _ := wait{trouble: trouble, ends: time.Hour, lastCall: c.lastCall, before: c.before}.play(5 * time.Minute)
 			late, latePackets := countBetween(dials, time.Minute, time.Hour), countBetween(packets, time.Minute, time.Hour)
@@ -155,13 +155,16 @@ func TestAVoterIsBackWithinTheWayBackFromEveryKindOfTrouble(t *testing.T) {
 
 func TestNobodySleepsThroughTheHardStopOfAnOfficeThatHasRoom(t *testing.T) {
 	t.Parallel()
-	rng := rand.New(rand.NewPCG(1, 1))
-	for range 200 {
-		w := wait{trouble: trouble(rng.IntN(len(troubles))), dead: rng.IntN(4) - 1, lastCall: shortLastCall, seed: byte(rng.Uint32())}
-		w.hardStop = 30*time.Second + time.Duration(rng.Int64N(int64(time.Minute)))
-		w.ends = w.hardStop - 8500*time.Millisecond - time.Duration(rng.Int64N(int64(10*time.Second)))
-		if _, _, joined := w.play(time.Hour); joined > w.hardStop-timing.Reach {
-			t.Fatalf("%+v: joined after %v", w, joined)
+	// The office is back at least so long before its hard stop, and the voter must have so long to spare.
+	for _, c := range []struct{ back, spare time.Duration }{{timing.LastRun, 0}, {8500 * time.Millisecond, timing.Reach}} {
+		rng := rand.New(rand.NewPCG(1, 1))
+		for range 200 {
+			w := wait{trouble: trouble(rng.IntN(len(troubles))), dead: rng.IntN(4) - 1, lastCall: shortLastCall, seed: byte(rng.Uint32())}
+			w.hardStop = 30*time.Second + time.Duration(rng.Int64N(int64(time.Minute)))
+			w.ends = w.hardStop - c.back - time.Duration(rng.Int64N(int64(10*time.Second)))
+			if _, _, joined := w.play(time.Hour); joined > w.hardStop-c.spare {
+				t.Fatalf("%+v: joined after %v", w, joined)
+			}
 		}
 	}
 }

@@ -177,6 +177,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [A killed relock or destroy could still not be repeated](killed-relock-or-destroy-again.md)
+- [A voter could miss an office that came back 5 s before its hard stop](last-dials-were-too-far-apart.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
 - [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
