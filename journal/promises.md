@@ -219,3 +219,9 @@ A model that had not written the pace found both. It also read three of the repl
 | --- | --- | --- |
 | `TestNobodySleepsThroughTheHardStopOfAnOfficeThatHasRoom` | The office came back at least 8.5 s before its hard stop, in place of 5 s | It makes both demands, with the same seed. The easing had hidden [a bug](bugs/last-dials-were-too-far-apart.md) |
 | `TestTheLongerAVoterWaitsTheLessSheSends` | It allowed 13 dials and 55 packets, in place of 11 and 50 | 11 and 50 again, which the code meets |
+
+### Tests that were replaced during the work on the collapse
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Not yet |

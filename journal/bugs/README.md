@@ -359,6 +359,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A refusal printed an official's key](refusal-printed-a-key.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
+- [A rehearsal asked a dead town for its proofs](rehearsal-asked-a-dead-town-for-proofs.md)
 - [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
 - [A lying office could drop a reinstated voter's held ballot](reinstated-ballot-is-dropped.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)

@@ -94,6 +94,16 @@ func (r *run) archive(ctx context.Context) {
 	}
 }
 
+// reviveCounted starts the dead offices that a total counts. They sealed before they died, so
+// they owe their proofs and their log like any other, and only a running replica can show those.
+func (r *run) reviveCounted() {
+	for office := range r.Manifest.Offices {
+		if !r.owesNothing(office) {
+			r.Fleet.Revive(office)
+		}
+	}
+}
+
 // owesNothing reports whether no total counts an office.
 func (r *run) owesNothing(office int) bool {
 	return !slices.ContainsFunc(r.Manifest.Offices[office].Referenda, func(referendum int) bool { return r.owes(office, referendum) })

@@ -258,6 +258,15 @@ func TestEveryFaultAndHostileVoterWithFiveReplicas(t *testing.T) {
 	}
 }
 
+// The city is killed for good long after it has sealed, so the total counts it.
+func TestATownThatDiedAfterItsSealIsAudited(t *testing.T) {
+	long.Only(t)
+	r := rehearse(t, optionsFor(t, filepath.Join("testdata", "dead-after-its-seal.json")))
+	if len(r.FailedOffices) != 0 || r.Totals["rail"]["CITY"]["yes"] == 0 {
+		t.Errorf("faults %v, failed offices %v, totals %v", r.FaultsDealt, r.FailedOffices, r.Totals)
+	}
+}
+
 // Machine 1 runs only servers, and is stopped and started again. The largest
 // office's voters run on both of the last two.
 func TestSeveralMachines(t *testing.T) {

@@ -138,6 +138,7 @@ func (r *run) play(interrupted context.Context) (*report.Partial, error) {
 		return nil, interrupted.Err()
 	}
 	r.stopVoters(ctx)
+	r.reviveCounted()
 	auditors.Wait() // so that the audit has this process's CPU to itself
 	logs := check.NewLogs()
 	work := r.audit(ctx, interrupted, logs)

@@ -79,6 +79,9 @@ func (f *Fleet) StandStill(ctx context.Context, until float64) {
 	}
 }
 
+// Revive starts an office again, from its disks, if the scenario has killed all of it for good.
+func (f *Fleet) Revive(office int) { f.inOffice(office, (*replica).revive) }
+
 // concernedOffices returns those whose faults this machine applies, or must
 // know of to tell which of its voters met one.
 func (f *Fleet) concernedOffices() map[int]bool {
