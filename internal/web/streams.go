@@ -8,8 +8,26 @@ import (
 	"sync"
 )
 
-// fairStreams is how many HTTP/2 requests the server holds for each of its places. One takes about 13 kB.
-const fairStreams = 8
+const (
+	// fairStreams is how many HTTP/2 requests the server holds for each of its places.
+	fairStreams = 8
+	// streamBytes is about what a browser's request takes, and fieldBytes what each field of a parsed head takes beside its text.
+	streamBytes, fieldBytes = 13 << 10, 160
+)
+
+// weightOf is for how many requests one counts, by the memory that its head takes. A browser's counts once.
+func weightOf(r *http.Request) int {
+	head := len(r.RequestURI)
+	for _, fields := range []http.Header{r.Header, r.Trailer} {
+		for name, values := range fields {
+			head += fieldBytes + len(name)
+			for _, value := range values {
+				head += fieldBytes/4 + len(value)
+			}
+		}
+	}
+	return 1 + 2*head/streamBytes // twice, since parsing leaves garbage, and the heap doubles before it is collected
+}
 
 // streams bounds the HTTP/2 requests in hand on all connections together. A browser asks for all of a page's
 // files at once, so a connection may have more than fairStreams. When there are too many in all, the connection
@@ -46,11 +64,11 @@ func (s *streams) counting(next http.Handler) http.HandlerFunc {
 			next.ServeHTTP(w, r)
 			return
 		}
-		v := visitorOf(r)
-		if ousted := s.count(v, +1); ousted != nil {
+		v, weight := visitorOf(r), weightOf(r)
+		if ousted := s.count(v, +weight); ousted != nil {
 			_ = ousted.Close() // its goroutines give up
 		}
-		defer s.count(v, -1)
+		defer s.count(v, -weight)
 		next.ServeHTTP(w, r)
 		_ = http.NewResponseController(w).Flush() // or a short answer would await its reader uncounted
 	}

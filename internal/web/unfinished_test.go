@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -105,4 +106,26 @@ func TestAConnectionIsInUseOnlyOnceItsBodyHasCome(t *testing.T) {
 			t.Errorf("%d were idle before the body, and %d after it", before, p.idle())
 		}
 	}))(nil, post)
+}
+
+// Each request here has a head that takes several times the memory of a browser's.
+func TestRequestsWithHugeHeadsCountForMore(t *testing.T) {
+	for name, fill := range map[string]func(r *http.Request, field string){
+		"fields":   func(r *http.Request, field string) { r.Header.Set(field, "") },
+		"trailers": func(r *http.Request, field string) { r.Trailer[field] = nil },
+	} {
+		r := httptest.NewRequestWithContext(withVisitor(t.Context(), new(net.TCPConn)), http.MethodPost, "/", nil)
+		r.ProtoMajor, r.Trailer = 2, http.Header{}
+		s := &streams{limit: fairStreams * fewConnections}
+		var counted int
+		serve := s.counting(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { counted = s.inHand }))
+		for _, step := range []struct{ fields, least, most int }{{20, 1, 1}, {400, fairStreams, 2 * fairStreams}} {
+			for i := range step.fields {
+				fill(r, "F"+strconv.Itoa(i))
+			}
+			if serve(httptest.NewRecorder(), r); counted < step.least || counted > step.most || s.inHand != 0 {
+				t.Errorf("a request with %d %s counted as %d, and %d are left", step.fields, name, counted, s.inHand)
+			}
+		}
+	}
 }

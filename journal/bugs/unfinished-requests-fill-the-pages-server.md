@@ -14,4 +14,6 @@
 
 **Tests.** `TestRequestsWithoutTheirBodiesKeepNoNewcomerWaiting`, `TestAConnectionIsInUseOnlyOnceItsBodyHasCome`, `TestUnreadAnswersAreBoundedOverAllConnections` and `TestOnlyAConnectionAboveItsShareIsClosedForStreams`.
 
-**Still open.** A model that had not written the fix ended the server again, under the same cap of 1 GiB. The bound counts requests, but a request with 400 tiny header fields takes far more than 13 kB once it is parsed. Its script is `guards-streams-still-end-the-pages-server`.
+**A second way.** A model that had not written the fix ended the server again, under the same cap of 1 GiB. The bound counted requests, but one with 400 tiny header fields takes far more than 13 kB once it is parsed. Its script is `guards-streams-still-end-the-pages-server`. A request now counts by the memory of its head (`TestRequestsWithHugeHeadsCountForMore`). With one core, the script's unfinished posts then peak at 543 MB, and with 100 or 28 fields both of its floods stay under 710 MB.
+
+**Still open.** Its unread answers with 400 fields peak at about 940 MB, and ended the server in one run of two. By our reading of the collector's trace, net/http parses the requests of all connections before their handlers get a turn, and only a handler can count a request. Yielding after each read would not bound that, since compressed heads put 32 large requests into one read. It needs a count inside the HTTP/2 server.
