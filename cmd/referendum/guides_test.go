@@ -126,7 +126,6 @@ func (v *vote) prepare(open time.Duration) {
 		"2031-03-02T08:00:00", now.Format(time.RFC3339),
 		"2031-03-02T20:00:00", now.Add(open).Format(time.RFC3339),
 		`last_call = "12m"`, fmt.Sprintf("last_call = %q", lastCall),
-		`patience = "3.5s"`, `patience = "10s"`,
 		"batch = 100", fmt.Sprint("batch = ", votersPerTown),
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Write the plan"))+v.morePlan)

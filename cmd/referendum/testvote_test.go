@@ -61,7 +61,7 @@ func (v testedVote) setUp() {
 	in := func(seconds int) string { return now.Add(time.Duration(seconds) * time.Second).Format(time.RFC3339) }
 	plan := strings.NewReplacer(
 		"2031-02-24T08:00:00", in(0), "2031-02-24T16:00:00", in(60), "2031-03-02T08:00:00", in(80), "2031-03-02T20:00:00", in(115),
-		`last_call = "12m"`, fmt.Sprintf("last_call = %q", lastCall), `overtime = "10m"`, `overtime = "20s"`, `patience = "3.5s"`, `patience = "2s"`,
+		`last_call = "12m"`, fmt.Sprintf("last_call = %q", lastCall), `overtime = "10m"`, `overtime = "20s"`, `patience = "10s"`, `patience = "2s"`,
 		`accept = ["ISLE"]`, v.officials.take(v.t, "toml", "Count a village with a neighbour")+`accept = ["NORTH", "SOUTH", "ISLE"]`,
 	).Replace(v.officials.take(v.t, "toml", "Write the plan") + v.guide.take(v.t, "toml", "Plan the test"))
 	v.write("plan.toml", plan)

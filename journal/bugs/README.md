@@ -412,6 +412,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A short cut of the voters lost some of them](short-cut-loses-voters.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A vote that 0.11.0 began went on at too few keepers, with no order](short-list-outlived-the-upgrade.md)
+- [The default patience had most of a province's ballots lodged](short-patience-lodged-too-many.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [A silent office passed for closed](silence-passed-for-closed.md)
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)

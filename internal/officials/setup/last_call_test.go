@@ -43,8 +43,8 @@ func TestAPlanMayNameTheVotersDeadline(t *testing.T) {
 	}
 }
 
-func TestAPlanHasTheShortPatienceUnlessItNamesOne(t *testing.T) {
-	for text, want := range map[string]string{"version = 1": "3.5s", "version = 4": "3.5s", "version = 4\n[mixing]\npatience = \"10s\"": "10s"} {
+func TestAPlanHasAPatienceOfTenSecondsUnlessItNamesOne(t *testing.T) {
+	for text, want := range map[string]string{"version = 1": "10s", "version = 4": "10s", "version = 4\n[mixing]\npatience = \"3.5s\"": "3.5s"} {
 		if p, err := parsePlan([]byte(text)); err != nil || p.Mixing.Patience != want {
 			t.Errorf("%q: got %+v, %v", text, p, err)
 		}
