@@ -149,6 +149,22 @@ func TestRefillOnAFreeLinkIsNotHeldBack(t *testing.T) {
 	})
 }
 
+// Dozens of refills begin together when a machine returns, and no sounding has shown their queue yet.
+func TestRefillOfACopySendsLittleUntilItsPiecesArrivePromptly(t *testing.T) {
+	groups, _ := startEveryOffice(t, world.New(1, federationtest.Opens), federations[3])
+	g := groups[0]
+	away := g.keepers[0]
+	cutPower(away)
+	g.leaveBehind()
+	line := g.Limit(thinRate, func(_, to federation.ReplicaID) bool { return to == away.ID })
+	start(away)
+	const unsounded = 2 * time.Second
+	if g.Run(unsounded); time.Duration(line.Sent)*time.Second/thinRate > unsounded+time.Second {
+		t.Errorf("it was sent %d bytes in %v, on a line for %d a second", line.Sent, unsounded, thinRate)
+	}
+	g.awaitBacklog(time.Minute, away)
+}
+
 func TestRefillGivesWayToAQueueAtEitherEnd(t *testing.T) {
 	for _, end := range []string{"sender", "receiver"} {
 		t.Run(end, func(t *testing.T) {

@@ -18,17 +18,19 @@ const (
 	doublingTime = 2 * time.Second
 	// A new queue takes the pieces down to 512 KiB at once.
 	doublingsAtQueue = 4
-	// The pause behind a queue doubles from the first of these to the second.
-	firstPause, longestPause = time.Second, 8 * time.Second
+	// queuedPause is the time between two pieces behind a queue.
+	queuedPause = 8 * time.Second
 )
 
 // A Budget says how much one refill may send. A refill brings a log or a copy up to date while its office
 // works without it, so it gets only what the links at its two ends have to spare:
 //
-//   - On a free link it has no limit.
-//   - While either end has a queue, it sends one piece at a time. The pieces halve with each sounding down to 32 KiB,
-//     and the pauses between them double up to 8 s. So it never stops altogether.
-//   - Once the queue has gone, the pieces follow each other quickly. They double every 2 s, until there is no limit again.
+//   - It begins with one piece of 32 KiB, since dozens of refills begin together when a machine returns.
+//   - While neither end has a queue, a piece that arrives promptly is followed at once by one of twice the size.
+//     So all refills of a machine stop growing as soon as they fill its link together. Slower pieces double every 2 s.
+//     After 2 MiB there is no limit.
+//   - While either end has a queue, the pieces halve with each sounding down to 32 KiB, and are 8 s apart.
+//     So it never stops altogether.
 //
 // The zero value is that of a link which has never had a queue.
 type Budget struct {
@@ -36,6 +38,17 @@ type Budget struct {
 	changedAt time.Duration // when that last changed
 	halvings  int           // of the pieces at that time, where 0 is no limit
 	sentAt    time.Duration
+	prompt    bool // the last piece has arrived promptly, or there has been none
+}
+
+// Begin says that a refill begins, and knows nothing yet of what its links have to spare.
+func (b *Budget) Begin(now time.Duration) { b.halvings, b.changedAt, b.prompt = doublings, now, true }
+
+// Arrived says that the last piece is known to have arrived.
+func (b *Budget) Arrived(now time.Duration) {
+	if b.prompt = !b.queued && now-b.sentAt < timing.ShortQueue; b.prompt {
+		b.halvings, b.changedAt = max(b.halvingsAt(now)-1, 0), now
+	}
 }
 
 // SetQueued says whether either end has a queue now.
@@ -68,15 +81,15 @@ func (b *Budget) Piece(now time.Duration) int {
 func (b *Budget) Wait(now time.Duration) time.Duration {
 	var pause time.Duration
 	if b.queued {
-		pause = min(max(b.sentAt-b.changedAt, 0)+firstPause, longestPause)
-	} else if b.Piece(now) != Unlimited {
+		pause = queuedPause
+	} else if !b.prompt && b.Piece(now) != Unlimited {
 		pause = timing.SoundingGap
 	}
 	return max(b.sentAt+pause-now, 0)
 }
 
 // Sent notes that a piece has been sent or asked for.
-func (b *Budget) Sent(now time.Duration) { b.sentAt = now }
+func (b *Budget) Sent(now time.Duration) { b.sentAt, b.prompt = now, false }
 
 // RepeatAfter returns the least time between a question and its repeat, for a machine with some queue on its link.
 // Without a queue there is none. With one, the question and its answer are most likely still waiting in it.
