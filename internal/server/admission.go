@@ -96,4 +96,10 @@ func (t *turns) leads() bool {
 	return last != nil && last.status.Leader == t.self.Replica
 }
 
+// serves does not wait.
+func (t *turns) serves() bool {
+	last := t.recentReading()
+	return last == nil || last.status.Ready && last.status.Leader >= 0
+}
+
 func (t *turns) isLarge() bool { return protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large }

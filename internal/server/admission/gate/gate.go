@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"referendum/internal/timing"
 	"referendum/internal/transport"
 )
 
@@ -46,11 +47,15 @@ type Config struct {
 	Links func() []net.Conn
 	// Leads reports whether the server leads its office, of whatever size. It may be nil.
 	Leads func() bool
+	// Serves reports whether the server has caught up and knows a leader. It may be nil.
+	Serves func() bool
 	// Dropping is called again and again while dials are being dropped.
 	Dropping func()
 	Log      *slog.Logger
 	// Grows allows [Gate.Add].
 	Grows bool
+	// Residents is the length of the office's roll.
+	Residents int
 }
 
 // A Gate is a listener.
@@ -68,6 +73,8 @@ type Gate struct {
 	dropped  Drops
 	shutter  shutter
 	queue    time.Duration // on the machine's link
+	valve    valve
+	opened   time.Time
 
 	ticker *time.Timer // nil while it sleeps
 	second time.Time   // the start of the one in which voters are being counted
@@ -77,7 +84,7 @@ type Gate struct {
 
 // New puts an open gate before a server's sockets.
 func New(sockets []*net.TCPListener, config Config) *Gate {
-	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1}
+	g := &Gate{port: newPort(sockets, config.Grows), config: config, share: 1, valve: newValve(config.Residents), opened: time.Now()}
 	g.most.Store(math.MaxInt32)
 	for _, socket := range sockets {
 		keepFirstPackets(socket)
@@ -171,7 +178,8 @@ func (g *Gate) review() {
 	if g.isAFollowers(seen.queue) {
 		seen.symptoms = symptoms{dials: seen.dials}
 	}
-	share := min(g.take(seen), shareBehind(g.queue))
+	share := g.take(seen)
+	share = min(share, g.valve.next(seen.span, g.pace.offered, g.queue, g.isStarting(now)))
 	g.most.Store(int64(min(g.limit(), math.MaxInt32)))
 	g.called.review(seen, g.limit(), now)
 	if seen.dropped > 0 {
@@ -179,7 +187,7 @@ func (g *Gate) review() {
 		g.config.Dropping()
 	}
 	g.set(share)
-	if share < 1 || g.pace.limiting || g.limit() < unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
+	if share < 1 || g.queue > timing.LongQueue || g.pace.limiting || g.limit() < unlimited || seen.Wait > 0 || now.Sub(g.busy) < forgetAfter {
 		g.ticker.Reset(tick)
 	} else {
 		g.ticker, g.watch = nil, watch{}

@@ -9,20 +9,47 @@ import (
 	"referendum/internal/timing"
 )
 
-// No voter gets as far as the lobby, so nothing else would wake the gate.
-func TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone(t *testing.T) {
-	g := newGate(t, "127.0.0.1:0")
-	for _, step := range []struct {
-		queue    time.Duration
-		dropping float64
-	}{{timing.LongQueue + halvingQueue, 0.5}, {time.Minute, 1 - leastPassing}, {timing.LongQueue, 0}} {
-		g.Queued(step.queue)
-		for giveUp := time.Now().Add(time.Minute); g.Report().Dropping != step.dropping; time.Sleep(tick / 10) {
-			if time.Now().After(giveUp) {
-				t.Fatalf("behind a queue of %v it drops %v of the dials, want %v", step.queue, g.Report().Dropping, step.dropping)
+// crowdAt has dials come to a gate until the test ends, far more than ever pass a queue.
+func crowdAt(t *testing.T, g *Gate) {
+	go func() {
+		for t.Context().Err() == nil {
+			if conn, err := g.Accept(); err == nil {
+				_ = conn.Close()
 			}
 		}
+	}()
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(tick / 20) {
+			if conn, err := net.DialTimeout("tcp", g.Addr().String(), tick/20); err == nil {
+				_, _ = conn.Write([]byte("hello"))
+				_ = conn.Close()
+			}
+		}
+	}()
+}
+
+func awaitReport(t *testing.T, g *Gate, what string, holds func(Report) bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(time.Minute); !holds(g.Report()); time.Sleep(tick / 10) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("%s, it reports %+v", what, g.Report())
+		}
 	}
+}
+
+// No voter gets as far as the lobby, so nothing else would have the gate drop any.
+func TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone(t *testing.T) {
+	g := newGate(t, "127.0.0.1:0")
+	g.Queued(timing.LongQueue + halvingQueue)
+	if g.ticker == nil {
+		t.Fatal("the queue has not woken it")
+	}
+	crowdAt(t, g)
+	awaitReport(t, g, "behind a short queue", func(r Report) bool { return r.Dropping == 0.5 })
+	g.Queued(time.Minute)
+	awaitReport(t, g, "behind a long queue", func(r Report) bool { return r.Dropping >= 1-1.0/32 })
+	g.Queued(timing.LongQueue)
+	awaitReport(t, g, "without a queue", func(r Report) bool { return r.Dropping == 0 })
 }
 
 // The close waits for those whom a door has turned away.
@@ -31,16 +58,20 @@ func TestDialsThatAreDroppedForAQueueAreReported(t *testing.T) {
 	var reported atomic.Bool
 	g.config.Dropping = func() { reported.Store(true) }
 	g.Queued(time.Minute)
-	for giveUp := time.Now().Add(time.Minute); !reported.Load() || g.Report().Dropped.Network == 0; time.Sleep(tick) {
-		if time.Now().After(giveUp) {
-			t.Fatalf("it reports %+v", g.Report())
-		}
-		if g.Report().Dropping == 0 {
-			continue
-		}
-		if conn, err := net.DialTimeout("tcp", g.Addr().String(), tick); err == nil {
-			_ = conn.Close()
-		}
+	crowdAt(t, g)
+	awaitReport(t, g, "behind a queue", func(r Report) bool { return reported.Load() && r.Dropped.Network > 0 })
+}
+
+func TestACrowdIsKeptOutUntilANewProcessCanServeIt(t *testing.T) {
+	g := newGate(t, "127.0.0.1:0")
+	var serves atomic.Bool
+	g.config.Serves, g.opened = serves.Load, time.Now().Add(time.Hour)
+	crowdAt(t, g)
+	awaitReport(t, g, "at its start", func(r Report) bool { return r.Dropping > 0.9 })
+	serves.Store(true)
+	awaitReport(t, g, "once it serves", func(r Report) bool { return r.Dropping == 0 })
+	if serves.Store(false); g.isStarting(g.opened.Add(longestStart)) {
+		t.Error("one that never serves would keep readers out for good")
 	}
 }
 

@@ -24,7 +24,7 @@ func (g *Gate) Report() Report {
 
 func (g *Gate) countDrops(seen observation) {
 	switch dials := int64(seen.dropped); {
-	case g.holds(), shareBehind(g.queue) < 1:
+	case g.holds(), g.valve.holds():
 		g.dropped.Network += dials
 	case seen.HasPart:
 		g.dropped.Line += dials
