@@ -13,6 +13,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
@@ -75,6 +76,29 @@ func TestOneReplicaDoesNotHideAWithdrawal(t *testing.T) {
 		}
 		if found, err := voter.Check(t.Context(), ann, office(0, 2)); !errors.Is(err, api.ErrUnreachable) {
 			t.Errorf("a check settles for one word against another: %+v, %v", found, err)
+		}
+	})
+}
+
+// lastDoor is an office whose other machines have no power.
+type lastDoor struct{ scriptedOffice }
+
+func (o lastDoor) Dial(ctx context.Context, to federation.ReplicaID, first []byte) (voter.Conn, error) {
+	if to.Replica != 0 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return o.scriptedOffice.Dial(ctx, to, first)
+}
+
+func TestATownWithoutAMajorityKeepsNoVoterFromTheQuestions(t *testing.T) {
+	ann, _ := residents()
+	synctest.Test(t, func(t *testing.T) {
+		foyer := voter.NewFoyer(ann, lastDoor{func(federation.ReplicaID) [][]byte { return [][]byte{briefingOf(ann.Manifest, -1, 0)} }})
+		defer foyer.Close()
+		began := time.Now()
+		if e, err := foyer.Enquire(t.Context(), nil); err != nil || !e.Unseconded || time.Since(began) > timing.LeastDial {
+			t.Errorf("after %v it says %+v, %v", time.Since(began), e, err)
 		}
 	})
 }
