@@ -40,13 +40,11 @@ func awaitReport(t *testing.T, g *Gate, what string, holds func(Report) bool) {
 // No voter gets as far as the lobby, so nothing else would have the gate drop any.
 func TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone(t *testing.T) {
 	g := newGate(t, "127.0.0.1:0")
-	g.Queued(timing.LongQueue + halvingQueue)
+	g.Queued(time.Minute)
 	if g.ticker == nil {
 		t.Fatal("the queue has not woken it")
 	}
 	crowdAt(t, g)
-	awaitReport(t, g, "behind a short queue", func(r Report) bool { return r.Dropping == 0.5 })
-	g.Queued(time.Minute)
 	awaitReport(t, g, "behind a long queue", func(r Report) bool { return r.Dropping >= 1-1.0/32 })
 	g.Queued(timing.LongQueue)
 	awaitReport(t, g, "without a queue", func(r Report) bool { return r.Dropping == 0 })

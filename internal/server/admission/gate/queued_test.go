@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"referendum/internal/timing"
 )
 
 // passBehind has dials come at random, so many a second, and returns how many a second pass a valve.
@@ -33,12 +35,26 @@ func TestAVillageVotesBehindAQueueThatHasAnotherCause(t *testing.T) {
 	}
 }
 
-func TestNoMoreDialsPassALongQueueBecauseMoreAreWaiting(t *testing.T) {
-	for _, offered := range []float64{100, 1000, 10_000} {
-		v := newValve(10_000)
-		passBehind(&v, 2*time.Second, offered, time.Second)
-		if passed := passBehind(&v, 2*time.Second, offered, time.Minute); passed < 1.5 || passed > 2.5 {
-			t.Errorf("%.1f of %v dials a second pass", passed, offered)
+func TestNoMoreDialsPassAQueueBecauseMoreAreWaiting(t *testing.T) {
+	for queue, want := range map[time.Duration]float64{timing.LongQueue + halvingQueue: 10, 2 * time.Second: 2} {
+		for _, offered := range []float64{100, 1000, 10_000} {
+			v := newValve(10_000)
+			passBehind(&v, queue, offered, time.Second)
+			if passed := passBehind(&v, queue, offered, time.Minute); passed < 0.75*want || passed > 1.25*want {
+				t.Errorf("behind a queue of %v, %.1f of %v dials a second pass", queue, passed, offered)
+			}
+		}
+	}
+}
+
+func TestEachFurtherQueueHalvesTheDialsThatPass(t *testing.T) {
+	const usual = 1000
+	for halvings := range 6 {
+		v := newValve(0)
+		passBehind(&v, 0, usual, 10*time.Second)
+		queue, want := timing.LongQueue+time.Duration(halvings)*halvingQueue, float64(int(usual)>>halvings)
+		if passed := passBehind(&v, queue, usual, time.Minute); passed < 0.9*want || passed > 1.1*want {
+			t.Errorf("behind a queue of %v, %.0f of %d dials a second pass", queue, passed, usual)
 		}
 	}
 }
