@@ -14,8 +14,8 @@ import (
 const (
 	// recordSize is the most bytes in one TLS record.
 	recordSize = 16 << 10
-	// A connection that takes less than a record in stallTimeout is closed.
-	stallTimeout = 10 * time.Second
+	// A connection that takes less than leastProgress bytes in stallTimeout is closed.
+	stallTimeout, leastProgress = 10 * time.Second, 1 << 10
 	// closeTimeout is how long the other end gets to answer the last message.
 	closeTimeout = 2 * time.Second
 )
@@ -52,6 +52,9 @@ type stream struct {
 }
 
 func newStream(conn *tls.Conn, limit int) *stream {
+	if wire, ok := conn.NetConn().(interface{ keepWhileMoving(time.Duration) }); ok {
+		wire.keepWhileMoving(stallTimeout)
+	}
 	return &stream{tls: conn, limit: limit, stall: stallTimeout, start: func(write func()) { go write() }}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -16,7 +17,8 @@ type Wire struct {
 	net.Conn
 	raw     syscall.RawConn // nil if the connection is not the kernel's own
 	in, out call
-	intake  intake // for the reader only
+	intake  intake       // for the reader only
+	stall   atomic.Int64 // a time.Duration, or zero if a write's deadline is final
 
 	mu      sync.Mutex
 	backlog int    // zero while writes wait, as they do at first; see neverWait
@@ -92,11 +94,27 @@ func (w *Wire) writeAll(p []byte) (sent int, err error) {
 	}
 	for sent < len(p) && err == nil {
 		var n int
-		n, err = w.out.run(w.raw.Write, p[sent:], true)
+		if n, err = w.out.run(w.raw.Write, p[sent:], false); n == 0 && err == nil {
+			n, err = w.awaitRoom(p[sent:])
+		}
 		sent += n
 	}
 	return sent, err
 }
+
+// awaitRoom writes once the kernel takes more, which is only when a third of its buffer has left.
+// On a slow or full line that can outlast any deadline, so one that is still getting somewhere has its time anew.
+func (w *Wire) awaitRoom(p []byte) (int, error) {
+	before := pathOf(w).acknowledged
+	n, err := w.out.run(w.raw.Write, p, true)
+	if stall := time.Duration(w.stall.Load()); stall > 0 && errors.Is(err, os.ErrDeadlineExceeded) && pathOf(w).acknowledged >= before+leastProgress {
+		return 0, w.SetWriteDeadline(time.Now().Add(stall))
+	}
+	return n, err
+}
+
+// keepWhileMoving has each write that meets its deadline go on, until the other end has taken next to nothing for some time.
+func (w *Wire) keepWhileMoving(stall time.Duration) { w.stall.Store(int64(stall)) }
 
 // neverWait makes each later Write return at once. What the kernel does not take is
 // left to a goroutine. With more than backlog bytes left to it, the connection is closed.
@@ -104,6 +122,7 @@ func (w *Wire) neverWait(backlog int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.backlog = backlog
+	w.keepWhileMoving(stallTimeout)
 }
 
 func (w *Wire) spill(p []byte) {
