@@ -107,12 +107,12 @@ func (c *initCmd) secrets(m *federation.Manifest, rolls []*federation.Roll) ([]f
 }
 
 func (c *initCmd) noteServing(ctx context.Context, m *federation.Manifest, rolls []*federation.Roll) error {
-	if c.Replace {
-		return nil
-	}
 	service := setup.Service{
 		Manifest: m, Rolls: rolls, RollFiles: c.Roll, WithoutOrders: c.WithoutOrders, Unrelated: c.Unrelated,
 		SecretsDir: cmp.Or(c.Keys, filepath.Dir(c.Secrets)), ManifestDir: filepath.Dir(c.Manifest),
+	}
+	if c.Replace {
+		return setup.NoteReplacement(m, c.Dir, service.SecretsDir, service.ManifestDir)
 	}
 	if c.WithoutOrders {
 		if err := c.checkNoOrders(ctx, m, rolls, service.SecretsDir, service.ManifestDir); err != nil {

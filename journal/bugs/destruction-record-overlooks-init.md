@@ -12,4 +12,5 @@
 
 **Tests.** `TestTheLastCopiesIncludeThoseThatInitLeftBehind`, and the last step in the test of the guide to replacing an official.
 
-**Still open.** `init --replace` notes no directory, so the record overlooks a replacement that was made beside the keys. The script is `guards-record-overlooks-a-replacement`.
+**Two more cases,** which a model that had not written the fix found. `init --replace` noted no directory, so the record overlooked a replacement that was made beside the keys. It now notes one wherever it can write, and goes on where it cannot (`TestInitNotesWhereItMakesAReplacement`, and the script `guards-record-overlooks-a-replacement`).
+A replica's directory that had become a symbolic link was overlooked too. The record now tries the same paths as a correction does, by one function (`TestTheLastCopiesIncludeOneBehindASymbolicLink`).

@@ -41,6 +41,14 @@ func NoteMade(m *federation.Manifest, dir string, folders ...string) error {
 	return err
 }
 
+// NoteReplacement is [NoteMade] for a replica that stands in for another. That must not fail for want of a folder that can be written.
+func NoteReplacement(m *federation.Manifest, dir string, folders ...string) error {
+	if err := NoteMade(m, dir, folders...); !unwritable(err) {
+		return err
+	}
+	return nil
+}
+
 // readMade takes a record that does not exist for an empty one.
 func readMade(folder string) (lines string, err error) {
 	lines, err = ParseFile(filepath.Join(folder, madeName), maxServedBytes, func(file []byte) (string, error) {
@@ -56,7 +64,8 @@ func readMade(folder string) (lines string, err error) {
 	return lines, err
 }
 
-// MadeFor returns the directories that [NoteMade] has recorded in some folders for the manifest with a hash.
+// MadeFor returns each path at which a replica may have been made for the manifest with a hash: those that [NoteMade]
+// has recorded in some folders, and the replicas' names beneath them. Most do not exist.
 func MadeFor(hash [32]byte, folders ...string) (dirs []string, _ error) {
 	for _, folder := range folders {
 		lines, err := readMade(folder)
@@ -71,27 +80,13 @@ func MadeFor(hash [32]byte, folders ...string) (dirs []string, _ error) {
 			}
 			if slices.Equal(manifest, hash[:]) {
 				dirs = append(dirs, path)
+				for i := range federation.MaxReplicas {
+					dirs = append(dirs, filepath.Join(path, ServerName(federation.MaxReplicas, i)))
+				}
 			}
 		}
 	}
 	return dirs, nil
-}
-
-// ReplicasIn lists the replicas' directories that are now at a recorded path, or directly beneath it.
-func ReplicasIn(path string) (dirs []string, _ error) {
-	entries, err := os.ReadDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case name == manifestName:
-			dirs = append(dirs, path)
-		case entry.IsDir() && strings.HasPrefix(name, "replica-"):
-			dirs = append(dirs, filepath.Join(path, name))
-		}
-	}
-	return dirs, err
 }
 
 // SecretsFile returns the path of the file with the server's secrets.
@@ -105,21 +100,12 @@ func CheckNeverRan(m *federation.Manifest, rolls []*federation.Roll, folders ...
 		return err
 	}
 	for _, dir := range dirs {
-		if err := checkAllUnused(dir, m, rolls); err != nil {
+		if err := checkUnused(dir, m, rolls); err != nil {
 			return fmt.Errorf("this office may have cancelled letters in the vote that the manifest replaces: %w. "+
 				"Have its replicas run, rebuilding any that is lost, and then use `referendum withdraw` and `referendum roll import --corrects`", err)
 		}
 	}
 	return nil
-}
-
-func checkAllUnused(dir string, correction *federation.Manifest, rolls []*federation.Roll) error {
-	for i := range federation.MaxReplicas {
-		if err := checkUnused(filepath.Join(dir, ServerName(federation.MaxReplicas, i)), correction, rolls); err != nil {
-			return err
-		}
-	}
-	return checkUnused(dir, correction, rolls)
 }
 
 func checkUnused(path string, correction *federation.Manifest, rolls []*federation.Roll) error {

@@ -39,30 +39,24 @@ func WithMade(m *federation.Manifest, copies []Copy, manifestFolder string, corr
 
 // wholeWhereMade returns the recorded directories that still have secrets of a vote. One may serve another vote by now.
 func wholeWhereMade(vote *federation.Manifest, folders []string) (whole []string, _ error) {
-	paths, err := setup.MadeFor(vote.Hash, folders...)
+	dirs, err := setup.MadeFor(vote.Hash, folders...)
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range paths {
-		dirs, err := setup.ReplicasIn(path)
+	for _, dir := range dirs {
+		file := (&setup.Directory{Path: dir}).SecretsFile()
+		if _, err := FinishErasing(file); err != nil {
+			return nil, err
+		}
+		secrets, err := setup.ReadSecrets(file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, dir := range dirs {
-			file := (&setup.Directory{Path: dir}).SecretsFile()
-			if _, err := FinishErasing(file); err != nil {
-				return nil, err
-			}
-			secrets, err := setup.ReadSecrets(file)
-			if errors.Is(err, fs.ErrNotExist) {
-				continue
-			}
-			if err != nil {
-				return nil, err
-			}
-			if id, err := vote.CheckSecrets(secrets); err == nil && !vote.IsDoor(id) {
-				whole = append(whole, dir)
-			}
+		if id, err := vote.CheckSecrets(secrets); err == nil && !vote.IsDoor(id) {
+			whole = append(whole, dir)
 		}
 	}
 	return whole, nil

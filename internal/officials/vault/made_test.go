@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -35,5 +36,20 @@ func TestTheLastCopiesIncludeThoseThatInitLeftBehind(t *testing.T) {
 	}
 	if left := must.Get(WithMade(b.Manifest, named, dir)); len(left) != 2 || exists(copies[1].Path+oldSuffix) {
 		t.Errorf("a second run finds %d copies, or does not finish the one that was begun", len(left))
+	}
+}
+
+func TestTheLastCopiesIncludeOneBehindASymbolicLink(t *testing.T) {
+	t.Parallel()
+	b, _ := townsBackup(3)
+	named, made, moved := t.TempDir(), t.TempDir(), t.TempDir()
+	must.Get(setup.Write(named, b.Contents(0)))
+	must.Get(setup.Write(moved, b.Contents(1)))
+	must.Do(os.Symlink(moved, filepath.Join(made, "replica-1")))
+	must.Do(setup.NoteMade(b.Manifest, made, named))
+	_, copies, err := FindCopies(b.Manifest, []string{named})
+	must.Do(err)
+	if copies = must.Get(WithMade(b.Manifest, copies, named)); len(copies) != 2 {
+		t.Errorf("it has found %d copies", len(copies))
 	}
 }
