@@ -134,6 +134,19 @@ func (h *Holder) tellRecord(to federation.ReplicaID, referendum int, asked, reco
 	}
 }
 
+// tellLastBatches answers a town that has lost entries. It works on a [Window] of batches at once, so if it has lost any, one is among these.
+func (h *Holder) tellLastBatches(to federation.ReplicaID, q Message) {
+	if !h.ready {
+		return
+	}
+	var body []byte
+	ids := h.Batches(to.Office, q.Referendum)
+	for _, id := range ids[max(0, len(ids)-maxWaiting):] {
+		body = append(body, id[:]...)
+	}
+	h.answer(to, q, body)
+}
+
 // checkBatch is costly, and may run outside any turn. It is the same test that auditors make, and
 // knows nothing of cancellations: a stricter one than the office's would let one voter block a lane.
 func (h *Holder) checkBatch(shown []byte) (*batch, error) {

@@ -97,6 +97,8 @@ func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 		err = h.record(from, q)
 	case BatchRecord:
 		err = h.askedForRecord(from, q)
+	case LastBatches:
+		h.tellLastBatches(from, q)
 	case Batch:
 		h.takeBatch(from, h.withKeys(from, q.Body))
 	case Mix:

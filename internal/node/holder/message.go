@@ -29,11 +29,13 @@ const (
 	// Among holders, these two and Batch have the office's index before their bodies.
 	Mention Topic = 9  // the id of a batch that the sender has recorded; Fetch, from one that lacks it
 	Fetch   Topic = 10 // that id; Batch
+
+	LastBatches Topic = 11 // nothing; the ids of the last batches that the replica's log has
 )
 
 // Offices returns those that a town may ask about the topic: its recorders for a record, and otherwise its holders.
 func (t Topic) Offices(m *federation.Manifest, town int) []int {
-	if t == Record || t == BatchRecord || t == Batch {
+	if t == Record || t == BatchRecord || t == Batch || t == LastBatches {
 		return m.Recorders(town)
 	}
 	return m.Holders(town)

@@ -10,7 +10,7 @@ import (
 
 // fromHolder gives a holder's answer to the part that has asked for it.
 func (n *Node) fromHolder(from federation.ReplicaID, raw []byte) {
-	if a, err := holder.ParseMessage(raw); err == nil && (a.Topic == holder.BatchRecord || a.Topic == holder.Mix) {
+	if a, err := holder.ParseMessage(raw); err == nil && (a.Topic == holder.BatchRecord || a.Topic == holder.Mix || a.Topic == holder.LastBatches) {
 		n.municipal.mixer.Peer(from, a)
 		return
 	}

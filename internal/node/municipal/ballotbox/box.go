@@ -48,6 +48,8 @@ type Box struct {
 	upgraded bool // a run has been issued since release 0.7.0
 	verdicts []record.Outcome
 
+	freshFromLoss bool
+
 	pools   []pool                   // one for each lane
 	held    map[int]federation.Lanes // by place on the roll
 	dockets dockets
@@ -215,18 +217,10 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 	}
 	mustRead(r)
 	if kind == effectIssued || kind == kindIssue || kind == kindLodge {
-		b.waiters.latest = nil
+		b.waiters.latest, b.freshFromLoss = nil, false
 	}
 	delete(b.trusted, run)
 	return event
-}
-
-// applyLoss marks the seal of each lane that is still open. The log has every ballot of one that it has closed.
-func (b *Box) applyLoss() Event {
-	for lane := range (b.own().Lanes() &^ b.closed).All() {
-		b.lanes[lane].AcceptLoss()
-	}
-	return Event{}
 }
 
 func mustRead(r *wire.Reader) {

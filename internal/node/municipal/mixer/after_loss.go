@@ -1,0 +1,84 @@
+package mixer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/holder"
+	"referendum/sig"
+)
+
+// A town that has accepted a loss of entries may have lost a batch that its recorders have. They record no batch that overlaps that one,
+// and the pool still has its oldest members. So the town could never seal, and each further receipt would be for a ballot that never counts.
+//
+// Such a town therefore takes no voters until most recorders have borne its log out: each has said that its last batches are the log's own.
+// The next ballot in the log shows that this has happened, so no later start waits again.
+
+// An enquiry has the recorders' answers about one lane.
+type enquiry struct {
+	enquiredAt time.Duration
+	bearsOut   map[federation.ReplicaID]bool // by its last answer; false if that named a batch which the log lacks
+}
+
+// doubts reports whether a lane must still be borne out. A closed one takes no ballots, and a test counts for nothing.
+func (x *Mixer) doubts(q *queue) bool {
+	if !x.Box.IsFreshFromLoss() || !x.m.HasPools() || x.Box.Closed().Has(q.lane) || x.m.IsTest(q.referendum) {
+		return false
+	}
+	return !x.m.MostRecorders(x.self.Office, x.recordersSaying(q, true))
+}
+
+// recordersSaying returns the recorders in which a majority has answered in the same way.
+func (x *Mixer) recordersSaying(q *queue, bearsOut bool) []int {
+	return slices.DeleteFunc(x.m.Recorders(x.self.Office), func(office int) bool {
+		replicas := 0
+		for id, said := range q.bearsOut {
+			if id.Office == office && said == bearsOut {
+				replicas++
+			}
+		}
+		return replicas < x.m.Offices[office].Majority()
+	})
+}
+
+func (x *Mixer) enquire(q *queue) {
+	if now := x.Host.Now(); q.bearsOut == nil {
+		q.enquiry = enquiry{now, map[federation.ReplicaID]bool{}}
+	} else if now-q.enquiredAt >= longestPause {
+		q.enquiredAt = now
+	} else {
+		return
+	}
+	for id := range holder.Replicas(x.m, x.self.Office, holder.LastBatches) {
+		x.send(q, id, holder.LastBatches, nil)
+	}
+}
+
+func (x *Mixer) takeLastBatches(q *queue, from federation.ReplicaID, ids []byte) {
+	if q.bearsOut == nil || len(ids)%len(sig.Digest{}) != 0 || !x.m.RecordsFor(from.Office, x.self.Office) || !x.doubts(q) {
+		return
+	}
+	own := x.Box.SettledBatches(q.lane)
+	q.bearsOut[from] = true
+	for id := range slices.Chunk(ids, len(sig.Digest{})) {
+		q.bearsOut[from] = q.bearsOut[from] && slices.Contains(own, sig.Digest(id))
+	}
+}
+
+// describeDoubt says for whom a lane waits, or that it waits in vain.
+func (x *Mixer) describeDoubt(q *queue) string {
+	recorders, refusing, agreeing := x.m.Recorders(x.self.Office), x.recordersSaying(q, false), x.recordersSaying(q, true)
+	if why := x.describeRefusal(q, refusing); why != "" {
+		return why
+	}
+	var awaited []string
+	for _, office := range recorders {
+		if !slices.Contains(refusing, office) && !slices.Contains(agreeing, office) {
+			awaited = append(awaited, x.m.Offices[office].ID)
+		}
+	}
+	return fmt.Sprintf("waiting for its recorders: this office has gone on after a loss of data, and takes no votes until most of them have said "+
+		"that they have no batch which its log lacks. Otherwise it might never seal. Have the offices %v started, or rebuilt from their backups", awaited)
+}
