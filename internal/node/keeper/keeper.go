@@ -243,7 +243,7 @@ func (b *batch) asker(id federation.ReplicaID) *asker {
 func (b *batch) tell(t PassedOn) {
 	if b.admits(t.Piece) {
 		b.tells = append(b.tells, t)
-		b.ask(t.From, t.Ask, t.WantsReport)
+		b.ask(t.From, t.Ask, true)
 	}
 }
 

@@ -66,9 +66,7 @@ type Tell struct {
 type Goal struct {
 	Note    keeping.Note
 	IsFence bool
-	// WantsReport asks the keeper to sign its answer.
-	WantsReport bool
-	// SampleAt is the index at which that report is to give the copy's head too, or 0.
+	// SampleAt is the index at which the keeper's report is to give the copy's head too, or 0.
 	SampleAt uint64
 }
 
@@ -78,7 +76,7 @@ func (t Tell) Encode() []byte {
 	if t.IsFence {
 		kind = kindFence
 	}
-	b := wire.AppendU8(wire.AppendU64(wire.AppendBool(t.Note.Append(t.begin(kind)), t.WantsReport), t.SampleAt), int(t.PassOn))
+	b := wire.AppendU8(wire.AppendU64(t.Note.Append(t.begin(kind)), t.SampleAt), int(t.PassOn))
 	return t.end(t.Piece.append(slices.Grow(b, entryOverhead+t.Piece.size())))
 }
 
@@ -116,7 +114,7 @@ type Answer struct {
 	// Missed says that the last piece was not taken. Only then does the answer have Landmarks.
 	Missed    bool
 	Landmarks Landmarks
-	// Report is nil unless it was wanted. Nobody has checked it.
+	// Report is nil unless it answers a [Tell]. Nobody has checked it.
 	Report *keeping.Report
 	// Wall is the keeper's time of day.
 	Wall time.Time
@@ -242,7 +240,7 @@ func Decode(body []byte) (message any, err error) {
 }
 
 func readTell(in *wire.Reader, isFence bool) (t Tell) {
-	t.Incarnation, t.Goal = in.U64(), Goal{Note: keeping.ReadNote(in), IsFence: isFence, WantsReport: in.Bool(), SampleAt: in.U64()}
+	t.Incarnation, t.Goal = in.U64(), Goal{Note: keeping.ReadNote(in), IsFence: isFence, SampleAt: in.U64()}
 	t.PassOn, t.Piece, t.SentAt = smallset.Set(in.U8()), readPiece(in), time.Duration(in.U64())
 	return t
 }

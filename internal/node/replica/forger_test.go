@@ -214,7 +214,7 @@ func (l *forger) show(end chain.Head, followers ...int) {
 
 // deposit sends some keepers a note with its whole log, or a claim, and asks for their reports.
 func (l *forger) deposit(end chain.Head, keepers []*world.Machine) {
-	tell := keeper.Tell{Ask: keeper.Ask{Incarnation: l.incarnation()}, Goal: keeper.Goal{WantsReport: true}}
+	tell := keeper.Tell{Ask: keeper.Ask{Incarnation: l.incarnation()}}
 	tell.Note = keeping.Note{Head: end, Incarnation: l.incarnation()}
 	tell.Note.Signers = copy(tell.Note.Acks[:len(l.machines)/2+1], l.sortedAcksOf(end))
 	for _, head := range l.path(end) {
