@@ -68,6 +68,8 @@ var changedSinceTheLastRelease = []string{
 	// The messages of a refill pass only between servers. The last three are encoders of theirs: of equal layouts, only one is named.
 	"# keeper.Encode", "# keeper.readAnswer", "# keeper.Decode", "Version = 4\t# keeper", "messageVersion = 7\t# replica", "# replica.receiveFetch",
 	"# wire.AppendDuration", "# wire.AppendList", "# replica.header",
+	// So does a note for a keeper, which no longer says whether a report is wanted.
+	"# keeper.Encode", "# keeper.readTell",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.

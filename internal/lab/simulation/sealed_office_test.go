@@ -78,3 +78,19 @@ func TestRestoredDistrictServesNoOldTotalAsItCatchesUp(t *testing.T) {
 	}
 	c.expect("P2", 2, 10)
 }
+
+// Each joins running peers, and no keeper can bear out what those show it.
+func TestSealedTownServesItsSealsAfterItsReplicasRestartInTurn(t *testing.T) {
+	t.Parallel()
+	s := newSealedVote(t)
+	for _, m := range s.Offices[leaf] {
+		m.Kill()
+		m.Start()
+		s.Pass(3 * time.Second)
+	}
+	for _, node := range s.Running(leaf) {
+		if _, err := node.Seal(0); err != nil || !node.Replica().Retired {
+			t.Errorf("%+v: %v", node.Replica(), err)
+		}
+	}
+}

@@ -107,7 +107,7 @@ func (j Judge) checkLight(log Log, c Certificate, agreed smallset.Set) error {
 	if agreed.Len() < j.replicas() {
 		return fmt.Errorf("a certificate lacks a replica: %w", ErrUnproven)
 	}
-	if j.mayLackReports(c.Waiver, c.Head.Term, leader) {
+	if log.Leaders.IsEarly(c.Head.Term) && j.mayLackReports(c.Waiver, c.Head.Term, leader) {
 		return nil
 	}
 	if at := log.Head(c.Waiver.Index); c.Waiver.Offices != 0 && (!c.isCoveredBy(at) || !j.IsWaiver(c.Waiver, at, leader)) {

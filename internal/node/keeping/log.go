@@ -41,6 +41,7 @@ type Leaders []leader
 type leader struct {
 	from    disklog.Position
 	replica int
+	isEarly bool // its mandate is
 }
 
 // UpTo returns the leaders of the log that ends at an index.
@@ -54,19 +55,31 @@ func (l Leaders) UpTo(index uint64) Leaders {
 // Put returns the leaders after an entry has replaced those from its index on.
 func (l Leaders) Put(at disklog.Position, data []byte) Leaders {
 	if l = l.UpTo(at.Index - 1); isMandate(data) {
-		return append(l, leader{at, int(data[1])})
+		return append(l, leader{at, int(data[1]), readMandate(wire.NewReader(data[1:])).isEarly()})
 	}
 	return l
 }
 
 // Of returns the leader of a term, if the log has its mandate.
 func (l Leaders) Of(term uint64) (replica int, known bool) {
+	found, known := l.find(term)
+	return found.replica, known
+}
+
+// IsEarly reports whether the log has a term's mandate, and that is of release 0.11.0 or an earlier one.
+// An upgrade ends every process, so only a liar still leads such a term.
+func (l Leaders) IsEarly(term uint64) bool {
+	found, known := l.find(term)
+	return known && found.isEarly
+}
+
+func (l Leaders) find(term uint64) (_ leader, known bool) {
 	for _, each := range slices.Backward(l) {
 		if each.from.Term <= term {
-			return each.replica, each.from.Term == term
+			return each, each.from.Term == term
 		}
 	}
-	return 0, false
+	return leader{}, false
 }
 
 // IsOwnEntry reports whether an entry belongs to the rule, and not to the state machine.

@@ -16,7 +16,7 @@ var (
 
 	// nineEntries is a log of term 2, which replica 0 has led.
 	nineEntries = Log{
-		End: at(2, 9), Lists: settled, Leaders: Leaders{{at(2, 1), 0}},
+		End: at(2, 9), Lists: settled, Leaders: Leaders{{at(2, 1), 0, false}},
 		Head: func(index uint64) chain.Head {
 			if index == 0 || index > 9 {
 				return chain.Head{}
@@ -158,6 +158,7 @@ func TestTermsOfALogNeverGoBack(t *testing.T) {
 }
 
 // Each case is a unanimous mandate and a list's light certificate that have no reports, as some earlier release stored them.
+// Neither is believed in a term for which one replica of a later release has voted.
 func TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt(t *testing.T) {
 	const nobodySigns, leader, follower = -1, 0, 1
 	for _, c := range []struct {
@@ -179,28 +180,44 @@ func TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt(t *testi
 		spec.Version = c.version
 		f := federationtest.New(spec)
 		j := Judge{Checker: Checker{Manifest: f.Manifest}, Panel: Panel{0o7, 0o70, 0o700, 0o7000, 0o70000, 0o700000}[:c.keepers]}
-		var m Mandate
-		light := Certificate{Head: headAt(2, 9), Word: SignCounted(f.Signer(0, leader), headAt(2, 9))}
-		for replica := range 3 {
-			m.Votes = append(m.Votes, SignVote(f.Signer(0, replica), 3, leader, chain.Head{}, chain.Head{}))
-			light.Acks = append(light.Acks, SignAck(f.Signer(0, replica), light.Head, 0))
-		}
-		mandate := m.Entry()
-		if c.waivedBy != nobodySigns {
-			blanket := func(term uint64) SignedAck {
-				return SignedAck{Replica: c.waivedBy, Signature: f.Signer(0, c.waivedBy).Sign(purposeWaiver, wire.AppendU64(nil, term))}
+		for _, laterVoter := range []int{nobodySigns, leader, follower} {
+			log, want := nineEntries, c.want && laterVoter == nobodySigns
+			log.Leaders = Leaders{{at(2, 1), leader, laterVoter == nobodySigns}}
+			var m Mandate
+			light := Certificate{Head: headAt(2, 9), Word: SignCounted(f.Signer(0, leader), headAt(2, 9))}
+			for replica := range 3 {
+				vote := Vote{Replica: replica, IsEarly: replica != laterVoter}
+				vote.Signature = f.Signer(0, replica).Sign(purposeVote, vote.body(3, leader))
+				m.Votes = append(m.Votes, vote)
+				light.Acks = append(light.Acks, SignAck(f.Signer(0, replica), light.Head, 0))
 			}
-			mandate, light.Acks = appendAck(mandate, blanket(3)), append(light.Acks, blanket(2))
+			mandate := m.Entry()
+			if c.waivedBy != nobodySigns {
+				blanket := func(term uint64) SignedAck {
+					return SignedAck{Replica: c.waivedBy, Signature: f.Signer(0, c.waivedBy).Sign(purposeWaiver, wire.AppendU64(nil, term))}
+				}
+				mandate, light.Acks = appendAck(mandate, blanket(3)), append(light.Acks, blanket(2))
+			}
+			if err := j.CheckEntry(log, 3, mandate); (err == nil) != want {
+				t.Errorf("%+v with the later voter %d, a mandate: %v", c, laterVoter, err)
+			}
+			if err := j.CheckEntry(log, 2, nobody.Entry(light)); (err == nil) != want {
+				t.Errorf("%+v with the later voter %d, a list: %v", c, laterVoter, err)
+			}
+			if j.CheckCertificate(log, ReadCertificate(wire.NewReader(light.Append(nil))), 0) == nil {
+				t.Errorf("%+v: a follower would apply an entry that no keeper has", c)
+			}
 		}
-		if err := j.CheckEntry(nineEntries, 3, mandate); (err == nil) != c.want {
-			t.Errorf("%+v, a mandate: %v", c, err)
-		}
-		if err := j.CheckEntry(nineEntries, 2, nobody.Entry(light)); (err == nil) != c.want {
-			t.Errorf("%+v, a list: %v", c, err)
-		}
-		if j.CheckCertificate(nineEntries, ReadCertificate(wire.NewReader(light.Append(nil))), 0) == nil {
-			t.Errorf("%+v: a follower would apply an entry that no keeper has", c)
-		}
+	}
+}
+
+func TestNoVotePassesForOneOfAnEarlierRelease(t *testing.T) {
+	vote := ReadVote(wire.NewReader(AppendVote(nil, SignVote(fourKeepers.Signer(0, 1), 4, 0, headAt(2, 9), chain.Head{}))))
+	if err := judge.CheckVote(vote, 4, 0); err != nil || vote.IsEarly {
+		t.Fatalf("%+v: %v", vote, err)
+	}
+	if vote.IsEarly = true; judge.CheckVote(vote, 4, 0) == nil {
+		t.Error("the vote is taken for an early one")
 	}
 }
 

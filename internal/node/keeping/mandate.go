@@ -2,6 +2,7 @@ package keeping
 
 import (
 	"fmt"
+	"slices"
 
 	"referendum/federation"
 	"referendum/internal/base/smallset"
@@ -20,12 +21,21 @@ type Vote struct {
 	Replica int
 	End     chain.Head
 	// Rival, unless it is zero, is a head that a majority has signed, and that has the position of another entry in the voter's log.
-	Rival     chain.Head
+	Rival chain.Head
+	// IsEarly says that release 0.11.0 or an earlier one has signed it. Later ones sign one more byte, so nobody can pass their votes off as early.
+	IsEarly   bool
 	Signature sig.Signature
 }
 
+// laterBit is set beside the replica's number in a vote that is not early.
+const laterBit = 0x80
+
 func (v Vote) body(term uint64, candidate int) []byte {
-	return v.Rival.Append(v.End.Append(wire.AppendU8(wire.AppendU64(nil, term), candidate)))
+	b := v.Rival.Append(v.End.Append(wire.AppendU8(wire.AppendU64(nil, term), candidate)))
+	if v.IsEarly {
+		return b
+	}
+	return append(b, laterBit)
 }
 
 // SignVote signs a vote.
@@ -42,12 +52,16 @@ func (c Checker) CheckVote(v Vote, term uint64, candidate int) error {
 
 // AppendVote appends the encoding.
 func AppendVote(b []byte, v Vote) []byte {
+	if !v.IsEarly {
+		v.Replica |= laterBit
+	}
 	return append(v.Rival.Append(v.End.Append(wire.AppendU8(b, v.Replica))), v.Signature[:]...)
 }
 
 // ReadVote is the inverse of [AppendVote].
 func ReadVote(in *wire.Reader) Vote {
 	v := Vote{Replica: in.U8(), End: chain.ReadHead(in), Rival: chain.ReadHead(in)}
+	v.Replica, v.IsEarly = v.Replica&^laterBit, v.Replica&laterBit == 0
 	in.Fill(v.Signature[:])
 	return v
 }
@@ -71,6 +85,11 @@ type Mandate struct {
 const lossMark = 1
 
 func isMandate(data []byte) bool { return len(data) > 1 && data[0] == mandateMark }
+
+// isEarly reports whether all its votes are. An honest replica is among the voters, so a liar cannot make a mandate early.
+func (m Mandate) isEarly() bool {
+	return !slices.ContainsFunc(m.Votes, func(v Vote) bool { return !v.IsEarly })
+}
 
 // Entry returns the data of the entry.
 func (m Mandate) Entry() []byte {
@@ -123,7 +142,7 @@ func (j Judge) Suffices(m Mandate, log Log, term uint64) bool {
 		return j.Panel.isWeighty(list, holders) && (!isUnanimous || !j.Panel.certifiesBy(list, ^holders, m.Waiver.Offices))
 	}
 	switch {
-	case !j.mayLackReports(m.Waiver, term, m.Leader) && leavesQuorum(m.Reports, log, term, isMissed):
+	case (!m.isEarly() || !j.mayLackReports(m.Waiver, term, m.Leader)) && leavesQuorum(m.Reports, log, term, isMissed):
 		// An entry may have counted that the honest voters have lost with their disks.
 		return false
 	case isUnanimous:

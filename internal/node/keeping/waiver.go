@@ -15,7 +15,7 @@ import (
 
 const purposeWaiver sig.Purpose = "order held"
 
-// mayLackReports reports whether an entry's proof may be one that release 0.11.0 or an earlier one stored without the keepers' reports.
+// mayLackReports reports whether release 0.11.0 or an earlier one could have stored a proof of its own terms without the keepers' reports.
 // Those left them out under manifest 5, with two or four keepers, and beside a blanket waiver. A replica must still be able to copy such a log.
 func (j Judge) mayLackReports(w Waiver, term uint64, leader int) bool {
 	switch {
@@ -79,6 +79,11 @@ func (p Panel) isWeighty(list Absence, holders smallset.Set) bool {
 	listed := p.Offices() &^ list.Offices
 	majorities := p.MajorityOffices(holders) & listed
 	return outweighs(majorities, listed) && majorities.Len() >= min(copies, listed.Len())
+}
+
+// MeetsEveryCertificate reports whether some keepers share one with all who can have made an entry count by a list, without an order.
+func (p Panel) MeetsEveryCertificate(list Absence, heard smallset.Set) bool {
+	return !p.isWeighty(list, ^heard)
 }
 
 // certifiesBy reports whether the reports of some keepers are enough for a light certificate, by one list.

@@ -41,17 +41,15 @@ type group struct {
 	machines []*world.Machine
 	keepers  []*world.Machine
 
-	committed []replica.Entry   // as first applied anywhere
-	leaders   map[uint64]int    // by term
-	proposed  map[string]uint64 // the term in which each entry was proposed
-	hasLiar   bool              // which may pass for another term's leader, and say falsely that keepers hold what all replicas have
-	// liarHidesEntries says that a replica may be restored beside the liar. It is then ready without what only those two had.
-	liarHidesEntries bool
-	ordered          bool    // the officials have given an order to leave out a keeper
-	refusesLoss      bool    // their orders accept no loss
-	acceptsLoss      bool    // they accept one before the office has refused any
-	clockless        bool    // processes that start from now on take the time for 1970
-	errs             []error // with which processes stopped
+	committed   []replica.Entry   // as first applied anywhere
+	leaders     map[uint64]int    // by term
+	proposed    map[string]uint64 // the term in which each entry was proposed
+	hasLiar     bool              // which may pass for another term's leader, and say falsely that keepers hold what all replicas have
+	ordered     bool              // the officials have given an order to leave out a keeper
+	refusesLoss bool              // their orders accept no loss
+	acceptsLoss bool              // they accept one before the office has refused any
+	clockless   bool              // processes that start from now on take the time for 1970
+	errs        []error           // with which processes stopped
 }
 
 func newGroup(t testing.TB, seed uint64, size int) *group {
@@ -221,7 +219,7 @@ func (g *group) expectKept(sealed []byte, readErr error) {
 
 func (n *notebook) Changed(s replica.Status) {
 	g := n.group
-	if n.applied < n.due && !g.liarHidesEntries {
+	if n.applied < n.due {
 		g.t.Fatalf("replica %d of office %d is ready at entry %d, and %d had counted before it started", n.id, g.office, n.applied, n.due)
 	}
 	if s.Leader == replica.NoLeader {

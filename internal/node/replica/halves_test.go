@@ -78,14 +78,17 @@ func TestEntryOutlivesTheRestoreOfItsOnlyKeeperOffice(t *testing.T) {
 	g.settle()
 }
 
-// Replica 0 answers its peers, and cannot recover itself.
+// Replica 0 answers its peers, and cannot recover itself. It copies their log, and is ready once the keeper bears that out.
 func TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(1, 3))
 	g.commit("a")
-	g.sever(g.machines[:1], g.keepers)
+	mend := g.sever(g.machines[:1], g.keepers)
 	cutPower(g.machines...)
 	start(g.machines...)
 	g.expectService(5 * time.Second)
+	g.await("replica 0 to apply all entries", 30*time.Second, func() bool { return g.node(0).applied == len(g.committed) })
+	g.expectCrossCheck(0)
+	mend()
 	g.settle()
 }
 

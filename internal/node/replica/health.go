@@ -66,12 +66,14 @@ func (r *Replica) waitsFor() string {
 	case r.status.Ready && r.status.Leader != NoLeader && !r.status.Leading && r.applied < r.chase.index && r.host.Now()-r.chase.since > farBehind:
 		return fmt.Sprintf("catching up with its leader: at entry %d of %d", r.applied, r.peers[r.status.Leader].applied)
 	case r.status.Ready && !r.status.Retired:
+	case r.lacksCrossCheck():
+		return r.describeCrossCheck()
 	case r.doubtful && r.sureFrom == 0:
 		return "waiting for the office to elect a leader"
 	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
 	default:
-		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.Index))
+		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.Index, r.panel.horizon.Floor.Index))
 	}
 	return ""
 }

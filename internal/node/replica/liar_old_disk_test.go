@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/smallset"
 	"referendum/internal/lab/known"
@@ -30,7 +29,6 @@ func (l *forger) hideAnEntry(far []*world.Machine) chain.Head {
 		l.t.Fatal("the first entry has not counted")
 	}
 	cutPower(far...)
-	l.liarHidesEntries = true
 	rewind()
 	l.Run(200 * time.Millisecond)
 	return base
@@ -69,7 +67,6 @@ func TestLiarForksNothingThatNoKeeperHas(t *testing.T) {
 		l := newForger(t, 1, f)
 		rewind, base := backUp(l.machines[2]), l.turn()
 		l.saveAt(base, nil)
-		l.liarHidesEntries = true
 		l.machines[1].Isolate()
 		rewind()
 		l.Run(2 * time.Second)
@@ -82,7 +79,6 @@ func TestLiarForksNothingThatNoKeeperHas(t *testing.T) {
 // The liar gives each of two keepers its own entry, and a follower is restored in between.
 func TestLiarForksNothingBetweenTwoKeepers(t *testing.T) {
 	l := newForger(t, 1, twoKeeperOffices)
-	l.liarHidesEntries = true
 	l.sever(l.machines[1:], l.keepers)
 	for restored, keepers := range [][]*world.Machine{l.keepers[:3], l.keepers[3:]} {
 		base := l.heads[slices.IndexFunc(l.heads, func(h chain.Head) bool { return string(l.links[h].data) == "a" })]
@@ -210,7 +206,6 @@ func TestLiarForksNothingUnderAnOrderForAnotherKeeper(t *testing.T) {
 	if l.press(l.write(base, "hidden"), 2, l.keepers[:6]); !l.isCommitted("hidden") {
 		t.Fatal("the first entry has not counted")
 	}
-	l.liarHidesEntries = true
 	rewind()
 	l.Run(200 * time.Millisecond)
 	l.machines[1].Turn(func() { _, _ = l.node(1).LeaveOut(l.keepers[6].ID.Office, l.node(1).Occasion(), false) })
@@ -270,7 +265,6 @@ func TestWaiverHoldsForNoLaterEntry(t *testing.T) {
 func TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp(t *testing.T) {
 	known.Bug(t, "liar-beside-an-old-disk", "which was \"by order\"")
 	l := newForger(t, 1, federations[3])
-	l.liarHidesEntries = true
 	cutPower(l.keepers[3:]...)
 	rewind, base := backUp(l.machines[2]), l.turn()
 	l.orderAtReplica1(l.keepers[3])
@@ -308,13 +302,10 @@ func TestLiarForksNothingBesideAKeeperOnAnOldDisk(t *testing.T) {
 	l.press(l.write(base, "other"), 2, l.keepers[1:])
 }
 
-// Earlier releases stored mandates without the keepers' reports, so under their manifests a liar can write one too.
+// Earlier releases stored mandates without the keepers' reports, so under their manifests a liar might write one too.
 func TestLiarForksNothingByAMandateWithoutReports(t *testing.T) {
 	for _, c := range []struct{ version, towns int }{{5, 3}, {6, 2}, {6, 5}, {7, 2}, {7, 3}, {7, 5}} {
 		t.Run(fmt.Sprintf("manifest %d with %d towns", c.version, c.towns), func(t *testing.T) {
-			if c.version < federation.SteadyVersion {
-				known.Bug(t, "liar-beside-an-old-disk", "which was \"hidden\"")
-			}
 			l := newForger(t, 1, newOlderFederation(c.towns, c.version))
 			l.sever(l.machines[1:], l.keepers)
 			first := l.usurp(l.hideAnEntry(l.keepers), nil, 1, 2)
@@ -325,15 +316,20 @@ func TestLiarForksNothingByAMandateWithoutReports(t *testing.T) {
 	}
 }
 
-// The other tests here allow for this with liarHidesEntries. The liar tells the restored replica of a log without the entry.
-func TestRestoredReplicaBesideALiarIsReadyOnlyWithEveryEntry(t *testing.T) {
-	known.Bug(t, "liar-hides-entries-from-a-restored-replica", "replica 2 of office 0 is ready at entry")
-	l := newForger(t, 1, federations[3])
-	rewind, base := backUp(l.machines[2]), l.turn()
-	l.press(l.write(base, "hidden"), 2, l.keepers)
-	l.sever(l.machines[1:], l.keepers)
-	rewind()
-	l.Run(2 * time.Second)
+// The liar has kept the votes that it won before an upgrade. In that term its lists would need no reports.
+func TestLiarMakesNothingCountInATermOfAnEarlierRelease(t *testing.T) {
+	f := newOlderFederation(2, 6)
+	l := newForger(t, 1, f)
+	base := l.turn()
+	term := l.usurp(base, l.keepers, 1, 2).Term
+	var mandate keeping.Mandate
+	for replica := range l.machines {
+		body := chain.Head{}.Append(base.Append(wire.AppendU8(wire.AppendU64(nil, term), 0)))
+		mandate.Votes = append(mandate.Votes, keeping.Vote{Replica: replica, End: base, IsEarly: true, Signature: f.Signer(0, replica).Sign("leader vote", body)})
+	}
+	if l.saveWithAll(l.add(base, term, mandate.Entry()), l.keepers); l.isCommitted("in its place") {
+		t.Error("an entry has counted")
+	}
 }
 
 // Every replica has voted for the liar, and only the first keeper backs it. Nobody has an order.
@@ -386,7 +382,6 @@ func TestStormWithALiarBesideOldDisks(t *testing.T) {
 func lieBesideOldDisks(federations ...*federationtest.Federation) func(*testing.T, uint64) {
 	return func(t *testing.T, seed uint64) {
 		l := newForger(t, seed, federations[seed%uint64(len(federations))])
-		l.liarHidesEntries = true
 		l.turn()
 		if l.Chance(0.8) { // or else a restored follower soon hears of what it has lost
 			l.sever(l.machines[1:], l.keepers)
@@ -409,7 +404,7 @@ func TestStormWithALiarUnderAnOrder(t *testing.T) {
 	federations := []*federationtest.Federation{federations[3], fourKeeperOffices, sixKeepers}
 	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
 		l := newForger(t, seed, federations[seed%3])
-		l.liarHidesEntries, l.writesNoList = true, true
+		l.writesNoList = true
 		l.turn()
 		l.sever(l.machines[2:], l.keepers)
 		named := world.Pick(l.World, l.keepers)
@@ -430,7 +425,6 @@ func TestStormWithALiarThatThenFollows(t *testing.T) {
 	federations := []*federationtest.Federation{newFederation(1, 3), twoKeeperOffices, federations[3], fourKeeperOffices, sixKeepers}
 	shareOfSeeds(3).Each(t, func(t *testing.T, seed uint64) {
 		l := newForger(t, seed, federations[seed%5])
-		l.liarHidesEntries = true
 		l.turn()
 		mend := l.sever(l.machines[1:], l.keepers)
 		restored, end := 1+l.Rand.IntN(2), l.heads[slices.IndexFunc(l.heads, l.isLastCounted)]

@@ -1,0 +1,23 @@
+# A lying leader hid entries from a restored replica
+
+**Found by** a model that had not written the code, as an allowance in the liars' tests.
+
+**How it showed.** A lying leader saved an entry with one follower and the keepers. That follower was restored, and the liar showed it a log without the entry. It became ready, and could say that a voter with a receipt had not voted.
+
+**Cause.** A replica that joined running peers took their word for where the log ends. It asked its keepers too, and waited for none.
+
+**Fix.** Such a replica now *cross-checks* its peers before it is ready (`replica/cross_check.go`). It hears so many keepers that the others are not weighty, and applies all that those know of. Every certificate that rests on no order is weighty, so one of them has the hidden entry. An entry that counted by an order is in every replica's log, and the honest peer shows it.
+
+| Way | Verdict |
+| --- | --- |
+| Every start waits for a reading before it joins Raft ([patch](../every-start-reads.patch)) | Lost. Three of the replica's tests fail. An office that needs its third replica to leave out a keeper waits for that replica, which waits for the keeper |
+| It votes and stores at once, and is ready after a reading | Not built. A reading lacks only one of six keepers, where the office saves without two |
+| It votes and stores at once, and is ready once it meets every certificate | Chosen. Keepers that are enough to save an entry are enough for this. One test had to be replaced |
+| A replica without a line to other offices takes a fresh mandate as its proof | Wrong. The liar can have won that very term before the restore, and replay its mandate |
+
+**Tests.** `TestRestoredReplicaBesideALiarIsReadyOnlyWithEveryEntry`, now with one, two, three, four and six keepers, and two planted bugs. The allowance is gone, so every liar's test and storm checks what a replica has applied when it becomes ready.
+`TestReplicaThatWaitsForItsCrossCheckHoldsUpNoOrder` and `TestSealedTownServesItsSealsAfterItsReplicasRestartInTurn` check that two new waits end.
+
+**Cost.** A start sends no more messages while its keepers answer. A restarted replica that reaches too few of them takes no voters and signs no receipts, and says so. If its office has all its seals, it serves just those. So after the keepers are switched off, replicas that restart in turn take no returns, as those that restart together never did.
+
+**What it does not do.** A lying leader can still keep entries from a follower that is already ready, which then gives old answers too. No disk need be old for that.
