@@ -68,23 +68,23 @@ With the old rules put back, the first and the last fail at their default seeds.
 - With two or four keepers, each entry now has the keepers' signed reports. [Their price](liar-beside-an-old-disk.md#what-it-costs) was measured for other sizes.
 - With four keepers, the first try sent each entry to three offices, since two without the parent no longer hold it. That took 1,875 syncs for 200 entries against a limit of 1,362, and 184 s on a thin line against 132 s. The leader now takes the parent and the quickest other office if they are about as quick, and both limits hold.
 
-## A start does not ask the recorders what they have recorded
+## What came later
 
-Every recorder is a keeper, and a batch is shown to the recorders only after its entries have counted. So a start that meets every entry has every recorded batch, and it hears five of six recorders, or all of fewer, as their keeper.
-That is what ends the script *lost-entry-fails-the-whole-town*.
+A town that accepts a loss now [asks its recorders](bugs/accepted-loss-gave-doomed-receipts.md), and a single replica that restarts [asks its keepers](bugs/liar-hid-entries-from-a-restored-replica.md).
 
-A direct question would help only after an accepted loss, or after a restore of more than one operator. It was thought through and not built.
+## Older scripts that now need an order
 
-- Before the election, which is when the lost entries could still be fetched, a replica has applied nothing, and so does not know its log's batches. A batch would have to be signed with its position in the log, which changes what both recounts read.
-- After the election the lost chain is replaced for good. The town could only stop sooner than it does now, and every start would wait for most recorders to be ready, where no order can help.
+Six scripts of earlier bugs passed on 0.11.0, and stopped at a wait of this rule. Each wait is one that safety needs, and the office names whom it waits for and the order that ends it. [fixed.patch](scripts/fixed.patch) has them give that order, and all six then pass.
 
-So a town that has accepted a loss can still be unable to seal, if the keepers that it gave up come back with a batch that its log lacks.
+| Script | The wait | Why it is needed |
+| --- | --- | --- |
+| `plain-init-of-a-parent-hides-the-log` | A town and its parent are both empty, and each wants `--accept-loss` for the other | The third office's copy is in fact whole. But after an earlier order the empty keeper could have had the only copy, and no log in reach would show that order |
+| `child-never-resends-its-seal` | A rebuilt parent wants `--accept-loss` for one of three keepers | The other keeper that held an entry may have been restored with the office |
+| `left-out-keeper-undoes-later-ballots`, `returning-keeper-stops-its-office` | A rebuilt town wants it for two of four | Those two do have the only copies of its last entries |
+| `sound-town-stuck-behind-empty-keeper` | A rebuilt parent wants it for a keeper that its log leaves out | The only other keeper has just restarted too. It may be on old disks, from before the first was taken back |
+| `rebuilt-town-never-starts` | A town wants a plain order for one of two keepers, and later `--accept-loss` | It would otherwise save with one copy |
 
-## A replica that restarts beside a liar
+Two runs failed on the way.
 
-A single replica that restarts hears its two peers, and waits for no keeper. If it was restored, and only the lying leader has a counted entry, it is ready without that entry. It can then give an old answer, though it can make no other entry count.
-The liars' tests allow for that with `liarHidesEntries`.
-
-[every-start-reads.patch](every-start-reads.patch) has every start wait for a reading, and takes that allowance out. All the liars' tests and storms pass with it at their default seeds. Of 323 tests of `replica`, three fail with new waits, and a marked one passes.
-It was not merged. A follower without a line to other offices could then never restart, and an office that needs its third replica to leave out a keeper would wait for that replica, which waits for the keeper.
-A smaller price may be to let such a replica vote at once, and answer only after a reading. That was not tried.
+- The last script first gave its order before the voters came, and lost the 25 ballots that only the other keeper had. So does 0.11.0 with that script. A keeper that is left out gets entries up to 10 s late, and the script waits 8 s. The order now comes after the 3 s at which 0.11.0 went on by itself.
+- One run of `left-out-keeper-undoes-later-ballots` did not set up: the order for the second keeper was refused as one for the last. The rebuilt log must have had the list that leaves out the other two, although those were cut off when it was written. We guess that the dead processes' sockets delivered it once the cut was mended, and did not trace it.

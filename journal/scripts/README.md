@@ -6,6 +6,7 @@ Models that had not written the code made these. They are a record, and CI does 
 | --- | --- |
 | [finds](finds) | One folder for each bug that was found after 0.11.0. Its page has the promise, the steps and the cause, as of the commit at which it was found |
 | [open.patch](open.patch) | What that harness needs for today's program: it reads manifest 7, and a plurality names its blank options |
+| [fixed.patch](fixed.patch) | What the scripts of the bugs of 0.9.0 and 0.10.0 need: [the orders that an office now waits for](../two-copies-at-every-size.md#older-scripts-that-now-need-an-order) |
 | [firewall-on-a-quiet-moment.py](firewall-on-a-quiet-moment.py) | An outage that [leaves no evidence](../tickets.md) |
 
 Set `OPEN` to a patched copy of the harness, `SOURCE` to a checkout, and `OLD` to the program of 0.11.0. Then `repro.sh BINARY` exits with 1 if the bug shows, with 0 if it does not, and with 2 if it could not set up. `CONTROL=1` leaves the trigger out.
