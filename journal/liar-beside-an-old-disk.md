@@ -1,6 +1,6 @@
 # A liar beside an old disk
 
-This is the history up to the work that followed 0.11.0. [Two copies at every size](two-copies-at-every-size.md) has since ended the forks with two and four keepers, and those under an order for another keeper. It also took out the special first term. Several tests that are named here were replaced then.
+This is the history up to the work that followed 0.11.0, and [its last section](#the-last-two-cases) says what is still open. [Two copies at every size](two-copies-at-every-size.md) has since ended the forks with two and four keepers, and those under an order for another keeper. It also took out the special first term. Several tests that are named here were replaced then.
 
 ## The problem
 
@@ -217,3 +217,20 @@ Two runs first stalled, and were repeated. In one, the script gave only one of t
 **Terms have 64 bits in every format,** and the second verifier keeps them as bytes. The metric `term` is a float, which holds them exactly.
 
 No liar was run as a real process.
+
+## The last two cases
+
+The forks under manifests 5 and 6 [have been ended](bugs/liar-wrote-a-mandate-of-an-earlier-release.md). Two marked tests are left. Each passes under a rule that waits, so neither is a limit. Both rules were built, and neither was merged, since each wait breaks a promise that fault tests hold the office to.
+
+**A keeper on an old disk.** With [keeper-catches-up.patch](keeper-catches-up.patch), a keeper that starts takes no note until it has heard all its peers, and has the entries that they know of. `TestLiarForksNothingBesideAKeeperOnAnOldDisk` then passes.
+But a keeper that restarts while one of its peers is dead never counts again. `TestFederationComesBackFromABlackoutWithoutOneKeeper` fails, and so do 4 of the 15 default seeds of `TestStormInEveryOffice`. Those four were not traced, and some may be faults of the patch.
+
+No rule can do without some such wait. Take an office with one keeper office, whose replicas are K0, K1 and K2, and these two runs.
+
+- The liar saves an entry with replica 1, K0 and K1. Then K1 is restored, and replica 1 and K0 are cut off. The liar offers another entry to replica 2, K1 and K2.
+- Nobody lies, and there was no first entry. Replica 1 and K0 die, K1 restarts, and the leader offers the same entry.
+
+Replica 2, K1 and K2 get the same messages in both. So the honest office must wait for replica 1 or K0, although it and its keeper each have a majority. A narrower rule would let a keeper catch up from all of the kept office's replicas too, and wait only in that run. It was not tried.
+
+**Keepers that an order gave up come back.** If no waiver lets a certificate do without weighty reports, `TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp` passes. That takes one line of `Panel.certifiesBy`. But no order can then take an office below a majority of its keepers, or to one of two, and 31 of the 59 tests with "Order" in their names fail.
+The other way keeps orders. The fork needs an acknowledgement that the liar has kept from before the restore. So a certificate that rests on a waiver would take only acknowledgements that name their signers' running processes, and a start would refuse a log that lacks a peer's certified entry. That changes what every acknowledgement signs, and was not built.
