@@ -180,6 +180,8 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Not yet |
 | Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Not yet |
 | `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Not yet |
+| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Not yet |
+| `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt` | It signed its old proofs with this release's votes, [as a liar would](bugs/liar-wrote-a-mandate-of-an-earlier-release.md) | The same cases with votes of 0.11.0, and each refused with one later vote | Not yet |
 | About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Not yet |
 | The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Not yet |
 | `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Another model found the replacement justified. It noted that the promise "keepers never take the time forward" is now weaker, and found [two faults](bugs/slow-clocks-at-a-start.md) that this test cannot see |

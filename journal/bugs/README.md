@@ -5,6 +5,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 An entry describes the code of its time, and some of that is gone. [Lodging](../pool.md) replaced gatherings, final batches and the reserve of waiting voters. [One rule for lost time](../lost-time.md) replaced roll calls, [keepers](../keepers.md) replaced `vouch`, and [corrections](../corrections.md) now keep their cancellations.
 
 - [Abstentions won a plurality](abstentions-won-a-plurality.md)
+- [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
@@ -129,6 +130,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)
 - [A far keeper kept a rebuilt office without a leader](far-keeper-stops-each-election.md)
+- [A replica behind a slow path never rejoined a busy office](far-replica-never-rejoined.md)
 - [A fast time source closed the vote while the witnesses were silent](fast-clock-without-witnesses.md)
 - [A leader whose time source ran fast closed the vote while a follower was down](fast-time-source.md)
 - [A faulty sheet was partly filed](faulty-sheet-was-partly-sent.md)
@@ -212,7 +214,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A left-out keeper's old copy undid the ballots saved since the order](left-out-keeper-undoes-later-ballots.md)
 - [A resident whom another town has left out is refused](left-out-resident-could-not-be-admitted.md)
 - [A liar beside an old disk forked an office with two or four keepers](liar-forks-two-or-four-keepers.md)
+- [A lying leader hid entries from a restored replica](liar-hid-entries-from-a-restored-replica.md)
 - [After a failover, one liar held a busy office](liar-holds-a-busy-office-after-a-failover.md)
+- [A liar could write a mandate of an earlier release](liar-wrote-a-mandate-of-an-earlier-release.md)
 - [Limits that a valid manifest could pass](limits-at-the-largest-manifest.md)
 - [Two limits before a join were not the documented ones](limits-before-the-join.md)
 - [A record of 0.7.0 beside a symbolic link was not read](linked-key-loses-old-record.md)
