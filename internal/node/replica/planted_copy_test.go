@@ -4,8 +4,8 @@ package replica_test
 func init() {
 	const lostItsLog = "TestOfficeThatHasLostItsLog"
 	plantedBugs = append(plantedBugs, []struct{ name, file, old, new, test string }{
-		{"a start ignores the keepers' entry", "recovery.go", "if r.panel.horizon.IsBeyond(r.recovery.goal)", "if false", "TestRebuildNeverGivesUp"},
-		{"a start does not wait for keepers", "recovery.go", "(!r.needsKeepers() ||", "(true ||", lostItsLog},
+		{"a start ignores the keepers' entry", "recovery.go", "if r.horizonToReach().IsBeyond(r.recovery.goal)", "if false", "TestRebuildNeverGivesUp"},
+		{"a start does not wait for keepers", "recovery.go", "loss == \"\" && (!r.needsKeepers() ||", "loss == \"\" && (true ||", lostItsLog},
 		{"empty disks trust an empty keeper", "recovery.go", "if r.hasLostMajority() &&", "if false &&", "TestOfficeThatIsWipedWithAKeeperWaits"},
 		{"a keeper answers before its sync", "../keeper/keeper.go", "\tc.working = b\n", "_ = c.shelf.serve(b)\nc.state = c.shelf.state()\nk.answer(c, b)\nc.working = b\n", "TestKeeperAnswersOnlyAfter"},
 		{"a keeper waits for its own office", "raft.go", "r.keeper.Flush()", "if r.recovery == nil { r.keeper.Flush() }", "TestFederationComesBack"},
