@@ -124,6 +124,8 @@ func (ref *Referendum) checkTimes() error {
 		return errors.New("it must open before it closes")
 	case !ref.PaperCloses.IsZero() && (!inRange(ref.PaperCloses) || ref.PaperCloses.UnixMilli() < ref.Closes.UnixMilli()):
 		return errors.New("its paper polls must not close before it closes online, nor after the year 2199")
+	case !ref.PaperDeadline.IsZero() && (ref.PaperDeadline.UnixMilli() <= ref.Opens.UnixMilli() || ref.PaperDeadline.UnixMilli() >= ref.PaperCloses.UnixMilli()):
+		return errors.New("its deadline for paper must be after it opens and before its paper polls close, which leaves the clerks time for the last cards")
 	}
 	return nil
 }

@@ -82,7 +82,8 @@ type DraftReferendum struct {
 	Options       []string
 	Opens, Closes time.Time // kept to the millisecond
 	PaperCloses   time.Time
-	Rule          Rule
+	Deadlines
+	Rule Rule
 	Franchise
 	Number, Level string
 
@@ -162,6 +163,6 @@ func (ref DraftReferendum) in(district int) Referendum {
 	return Referendum{
 		ID: ref.ID, Question: ref.Question, District: district, Options: ref.Options,
 		Opens: ref.Opens, Closes: ref.Closes, Rule: ref.Rule, Language: ref.Language, Translations: ref.Translations,
-		PaperCloses: ref.PaperCloses, Franchise: ref.Franchise, Number: ref.Number, Level: ref.Level,
+		PaperCloses: ref.PaperCloses, Deadlines: ref.Deadlines, Franchise: ref.Franchise, Number: ref.Number, Level: ref.Level,
 	}
 }

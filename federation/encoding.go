@@ -30,7 +30,7 @@ const (
 	// LineageVersion is the first that declares which vote it follows or corrects. It also has the rule of
 	// plurality, up to six keepers for an office, waiting rooms and the address of the second page.
 	LineageVersion = 6
-	// SteadyVersion is laid out like version 6. Its offices follow stricter rules, which earlier logs would not meet.
+	// SteadyVersion has the voters' own deadlines. Its offices follow stricter rules, which earlier logs would not meet.
 	SteadyVersion = 7
 	// Version is that of a new manifest.
 	Version = 7
@@ -299,6 +299,9 @@ func (m *Manifest) appendReferendum(b []byte, ref Referendum) []byte {
 		b = appendFranchise(appendOptionalTime(b, ref.PaperCloses), ref.Franchise)
 		b = appendText(appendText(b, ref.Number), ref.Level)
 	}
+	if m.Version >= SteadyVersion {
+		b = appendOptionalTime(wire.AppendBool(b, ref.Firm), ref.PaperDeadline)
+	}
 	if m.Version < wordingVersion {
 		return b
 	}
@@ -320,6 +323,9 @@ func (m *Manifest) readReferendum(r *wire.Reader) Referendum {
 	if m.Version >= LodgingVersion {
 		ref.PaperCloses, ref.Franchise = readOptionalTime(r), readFranchise(r)
 		ref.Number, ref.Level = readText(r), readText(r)
+	}
+	if m.Version >= SteadyVersion {
+		ref.Firm, ref.PaperDeadline = r.Bool(), readOptionalTime(r)
 	}
 	if m.Version >= wordingVersion {
 		ref.Language = readText(r)

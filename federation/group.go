@@ -86,7 +86,8 @@ func checkGroup(questions []Referendum) error {
 		switch {
 		case q.District != last.District || !slices.Equal(q.Classes, last.Classes) || !slices.Equal(q.Places, last.Places):
 			return errors.New("its questions must be put to the same voters")
-		case !q.Opens.Equal(last.Opens) || !q.Closes.Equal(last.Closes) || !q.PaperCloses.Equal(last.PaperCloses):
+		case !q.Opens.Equal(last.Opens) || !q.Closes.Equal(last.Closes) || !q.PaperCloses.Equal(last.PaperCloses),
+			q.Firm != last.Firm || !q.PaperDeadline.Equal(last.PaperDeadline):
 			return errors.New("its questions must open and close together")
 		case !slices.Equal(q.Rule.Areas, last.Rule.Areas):
 			return errors.New("its questions must all have a double majority with the same areas, or none")

@@ -129,7 +129,8 @@ type Referendum struct {
 	Options       []string
 	Opens, Closes time.Time
 	PaperCloses   time.Time // when the paper polls close, if the vote says so; not before Closes
-	Rule          Rule
+	Deadlines
+	Rule Rule
 	Franchise
 
 	Number string // the official one, for exports; may be empty

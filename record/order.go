@@ -146,6 +146,9 @@ func NewExtension(m *federation.Manifest, office int, e Extension) (*Order, erro
 	case planned.IsZero():
 		return nil, malformed("%s has no paper_closes, so its paper polls close with the online ones: extend both", referendum.ID)
 	case by <= 0 || by > MaxExtension:
+		if deadline := m.DeadlineBefore(e.Referendum, e.Paper, planned); m.ClosingFor(e.Referendum, e.Paper, deadline).Equal(planned) {
+			planned, closes = deadline, "has its deadline" // which is the time that officials give
+		}
 		return nil, malformed("%s %s at %s by the manifest, and the new time must be later, by at most %d days",
 			referendum.ID, closes, m.Local(planned).Format(time.RFC3339), MaxExtension/(24*time.Hour))
 	}

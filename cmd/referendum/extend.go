@@ -31,7 +31,7 @@ func worse(soFar, failure error) error {
 type extendCmd struct {
 	Office     string   `arg:"" help:"The office that stays open, with all beneath it."`
 	Referendum []string `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
-	Until      string   `required:"" placeholder:"TIME" help:"The new closing time, written as in the plan: 2031-03-02T22:00:00 in the vote's time zone, or 2031-03-02T22:00:00+01:00."`
+	Until      string   `required:"" placeholder:"TIME" help:"The voters' new deadline if the plan names a deadline, and otherwise the new closing time. Write it as in the plan: 2031-03-02T22:00:00 in the vote's time zone, or 2031-03-02T22:00:00+01:00."`
 	Paper      bool     `help:"Keep only the paper polls open. This also works after the online close, until they have closed."`
 	Reason     string   `required:"" placeholder:"TEXT" help:"Why, such as the court's order. It is published."`
 	signing
@@ -56,7 +56,7 @@ func (c *extendCmd) Run(ctx context.Context) error {
 		if district := m.Referenda[referendum].District; !m.Offices[office].Holds(referendum) {
 			return nil, fmt.Errorf("%s is a question of %s, so name that office or one beneath it, in a command of its own", id, m.Offices[district].ID)
 		}
-		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: until, Reason: c.Reason, Paper: c.Paper})
+		order, err := record.NewExtension(m, office, record.Extension{Referendum: referendum, Closes: m.ClosingFor(referendum, c.Paper, until), Reason: c.Reason, Paper: c.Paper})
 		if err == nil {
 			documents = append(documents, &order.Document)
 		}
@@ -94,11 +94,14 @@ func (c *extendCmd) deliver(ctx context.Context, client *remote.Client, orders [
 				err = worse(err, d.Untold)
 			}
 		}
-		open, until := "open", client.Manifest().Local(orders[i].Extend.Closes)
+		m, open, closes := client.Manifest(), "open", orders[i].Extend.Closes
 		if c.Paper {
 			open = "open on paper"
 		}
-		fmt.Fprintf(stdout, "%s is %s until %s at %d of %d offices.\n", c.Referendum[i], open, until.Format(time.RFC3339), confirmed, len(all))
+		fmt.Fprintf(stdout, "%s is %s until %s at %d of %d offices.\n", c.Referendum[i], open, m.Local(closes).Format(time.RFC3339), confirmed, len(all))
+		if deadline := m.DeadlineBefore(orders[i].Extend.Referendum, c.Paper, closes); !deadline.IsZero() {
+			fmt.Fprintf(stdout, "  The voters' deadline there is %s.\n", m.Local(deadline).Format(time.RFC3339))
+		}
 	}
 	return err
 }

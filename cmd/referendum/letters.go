@@ -38,7 +38,7 @@ func (*lettersTemplateCmd) Run() error {
 type lettersPrintCmd struct {
 	Voters string `arg:"" help:"The directory that roll import made."`
 	announced
-	Page     string   `required:"" placeholder:"URL" help:"The address of the voting page."`
+	Page     string   `required:"" placeholder:"URL" help:"The address of the voting page. If the manifest names one, it must be that."`
 	Address  []string `required:"" placeholder:"HEADING" sep:"none" help:"The column for one line of the address, or several joined by +. Repeat it for each line."`
 	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
 	Template string   `placeholder:"FILE" help:"Your own template."`
@@ -51,6 +51,9 @@ type lettersPrintCmd struct {
 func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	m, err := c.read()
 	if err != nil {
+		return err
+	}
+	if err := setup.CheckVotingPage(m, c.Page); err != nil {
 		return err
 	}
 	own, err := setup.ReadOwnRoll(filepath.Join(c.Voters, residents.RollName))

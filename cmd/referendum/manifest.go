@@ -248,6 +248,12 @@ func printManifest(m *federation.Manifest) {
 	if m.Version >= federation.LodgingVersion {
 		fmt.Fprintf(stdout, "Paper:       no count of fewer than %d ballots is published\n", m.PaperFloor)
 	}
+	if page := setup.VotingPage(m); page != "" {
+		fmt.Fprintf(stdout, "Voting page: %s\n", page)
+	}
+	if m.SecondPage != "" {
+		fmt.Fprintf(stdout, "Second page: %s\n", m.SecondPage)
+	}
 	printTest(m)
 	for _, office := range m.Offices {
 		if !office.Municipal() {
@@ -291,8 +297,14 @@ func printQuestion(m *federation.Manifest, referendum int) {
 	fmt.Fprintf(stdout, "  open      from %s to %s\n", ref.Opens.Format(time.RFC3339), ref.Closes.Format(time.RFC3339))
 	fmt.Fprintf(stdout, "  that is   from %s to %s\n", moment(ref.Opens), moment(ref.Closes))
 	fmt.Fprintf(stdout, "  last call %s, which voters are told as their deadline\n", moment(m.Mixing.LastCallBefore(ref.Closes)))
+	if ref.Firm {
+		fmt.Fprintln(stdout, "            whoever begins later is refused, unless the office has had trouble")
+	}
 	if !ref.PaperCloses.IsZero() {
-		fmt.Fprintf(stdout, "  on paper  until %s\n", moment(ref.PaperCloses))
+		fmt.Fprintf(stdout, "  on paper  until %s, when the desks take the last card\n", moment(ref.PaperCloses))
+	}
+	if !ref.PaperDeadline.IsZero() {
+		fmt.Fprintf(stdout, "            voters are told %s\n", moment(ref.PaperDeadline))
 	}
 	fmt.Fprintf(stdout, "  options   %s\n  needs     %v\n", describeOptions(ref.Options, ref.Rule), m.Needs(referendum))
 	if group, role, found := m.GroupOf(referendum); found {

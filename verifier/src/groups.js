@@ -13,8 +13,8 @@ import { must } from "./fault.js";
 export function linkGroups(groups, referenda) {
   groups.forEach(({ first }, i) => {
     must(first + 3 <= referenda.length && (i === 0 || first >= groups[i - 1].first + 3), "the groups are out of order, or lack a referendum");
-    const shared = referenda.slice(first, first + 3).map(({ district, classes, places, opens, closes, paperCloses, rule }) =>
-      JSON.stringify([district.id, classes, places, opens, closes, paperCloses, rule.areas.map(({ office, weight }) => [office.id, weight])]));
+    const shared = referenda.slice(first, first + 3).map(({ district, classes, places, opens, closes, paperCloses, firm, paperDeadline, rule }) =>
+      JSON.stringify([district.id, classes, places, opens, closes, paperCloses, firm, paperDeadline, rule.areas.map(({ office, weight }) => [office.id, weight])]));
     must(new Set(shared).size === 1, "the questions of a group differ in their voters, times or areas");
     must(referenda.slice(first, first + 3).every(({ rule }) => !rule.plurality), "a question of a group has no proposal");
     const { rule, options } = referenda[first + 2];

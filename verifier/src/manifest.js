@@ -46,6 +46,8 @@ import { decode, plainText, u16, u32 } from "./wire.js";
  * @property {number} opens
  * @property {number} closes
  * @property {number} paperCloses Zero if the manifest does not say.
+ * @property {boolean} firm Whether last call is the law's deadline.
+ * @property {number} paperDeadline Zero if the manifest does not say.
  * @property {import("./rule.js").Rule} rule
  * @property {number[]} classes
  * @property {number[]} places
@@ -388,9 +390,23 @@ function readReferendum(r, offices, version) {
     must(opens < closes && closes < Date.UTC(2200, 0), "its times are out of order or range");
     const rule = readRule(r, version, offices, district, options.length);
     const terms = version >= 5 ? readTerms(r, Number(closes)) : { paperCloses: 0, classes: [], places: [], isTest: false };
+    const deadlines = version >= 7 ? readDeadlines(r, Number(opens), terms.paperCloses) : { firm: false, paperDeadline: 0 };
     if (version >= 3) checkTranslations(r, version, options.length);
-    return { id, question, district, options, opens: Number(opens), closes: Number(closes), rule, ...terms };
+    return { id, question, district, options, opens: Number(opens), closes: Number(closes), rule, ...terms, ...deadlines };
   });
+}
+
+/**
+ * Reads until when voters may come. No recount depends on that.
+ * @param {Reader} r
+ * @param {number} opens
+ * @param {number} paperCloses
+ */
+function readDeadlines(r, opens, paperCloses) {
+  const [firm, paperDeadline] = [r.u8(), Number(r.u64())];
+  must(firm <= 1, "its deadline is neither firm nor not");
+  must(paperDeadline === 0 || (opens < paperDeadline && paperDeadline < paperCloses), "its deadline for paper is too early or too late");
+  return { firm: firm === 1, paperDeadline };
 }
 
 /**

@@ -97,6 +97,7 @@ const rule = version < 4 ? [u8(0), proposal, blanks, u8(0)] : [proposal, blanks,
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
   ...[u64(1000), u64(2000), ...rule, sinceVersion5(u64(0), list([]), list([]), bytes("677"), bytes("federal"))],
+  ...(version >= 7 ? [u8(1), u64(0)] : []),
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 

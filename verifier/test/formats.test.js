@@ -51,7 +51,7 @@ function bothTake(t, offset, put, removed = 1) {
 
 test("both programs take a manifest only under the version whose layout it has", (t) => {
   const taken = [0, 1, 2, 3, 4, 5, 6, 7, 8, 255].filter((n) => bothTake(t, "referendum manifest\n".length, u8(n)));
-  assert.deepEqual(taken, version < 6 ? [version] : [6, 7]);
+  assert.deepEqual(taken, [version]);
 });
 
 test("both programs take the same addresses and options", (t) => {

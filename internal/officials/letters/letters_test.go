@@ -108,10 +108,22 @@ func TestNoLetterIsPrintedFromCodesThatWereSpoilt(t *testing.T) {
 	}
 }
 
+func TestNoLetterGivesVotersTheClerksLastMoment(t *testing.T) {
+	dir, roll := draw(t)
+	m, out := federationtest.New(federationtest.Flat(2)).Manifest, filepath.Join(t.TempDir(), "letters")
+	m.Referenda[0].PaperCloses = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
+	mailing := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	must.Get(mailing.Print(t.Context(), Template, Codes{dir, roll, address}, out))
+	if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); strings.Contains(text, "6 April 2031") || !strings.Contains(text, "also vote on paper") {
+		t.Errorf("the letter is\n%s", text)
+	}
+}
+
 func TestALetterIsWhollyInItsLanguage(t *testing.T) {
 	dir, roll := draw(t)
 	m := federationtest.New(federationtest.Flat(2)).Manifest
-	m.Referenda[0].PaperCloses = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
+	m.Referenda[0].PaperDeadline = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
+	m.Referenda[0].PaperCloses = m.Referenda[0].PaperDeadline.Add(3 * time.Hour)
 	mailing := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
 	own := func(text string) fstest.MapFS { return fstest.MapFS{"sl.json": {Data: []byte(text)}} }
 	slovene := own(`{"paper": "Na papirju do: {paperCloses}.", "date.weekdays": "nedelja, ponedeljek, torek, sreda, četrtek, petek, sobota"}`)

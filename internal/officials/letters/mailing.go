@@ -100,7 +100,8 @@ type Question struct {
 	Paragraphs, Options []string
 	Opens, Closes       Moment
 	LastCall            Moment // the deadline for voters
-	PaperCloses         Moment // zero if the vote names no such time
+	OnPaper             bool   // the vote has paper polls
+	PaperCloses         Moment // the deadline for voters on paper; zero if the vote names none
 }
 
 // A Moment prints itself in English. A template in another language calls its Format.
@@ -137,7 +138,7 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
-			Moment{local(m.Mixing.LastCallBefore(ref.Closes))}, Moment{local(ref.PaperCloses)},
+			Moment{local(m.Mixing.LastCallBefore(ref.Closes))}, !ref.PaperCloses.IsZero(), Moment{local(ref.PaperDeadline)},
 		})
 	}
 	if !translated {

@@ -37,8 +37,8 @@ func TestAPlanMayNameTheVotersDeadline(t *testing.T) {
 		if err != nil {
 			got = err.Error()
 		}
-		if !strings.Contains(got, want) {
-			t.Errorf("%q: got %s, want %s", times, got, want)
+		if !strings.Contains(got, want) || err == nil && ref.Firm != strings.HasPrefix(times, "deadline") {
+			t.Errorf("%q: got %s, want %s, and it is firm: %v", times, got, want, ref.Firm)
 		}
 	}
 }

@@ -24,10 +24,11 @@ type plannedReferendum struct {
 	Number   string   `toml:"official_number"`
 	Level    string   `toml:"level"`
 	// Decoded into a time.Time, a time without a zone would get this machine's.
-	Opens       any `toml:"opens"`
-	Closes      any `toml:"closes"`
-	Deadline    any `toml:"deadline"` // the voters' own, in place of Closes
-	PaperCloses any `toml:"paper_closes"`
+	Opens         any `toml:"opens"`
+	Closes        any `toml:"closes"`
+	Deadline      any `toml:"deadline"` // the voters' own, in place of Closes
+	PaperCloses   any `toml:"paper_closes"`
+	PaperDeadline any `toml:"paper_deadline"` // the voters' own, before PaperCloses
 	// OpenForDays confirms a length of voting that is more likely a slip of the pen.
 	OpenForDays int `toml:"open_for_days"`
 
@@ -89,6 +90,11 @@ func (p plannedReferendum) setTimes(ref *federation.DraftReferendum, lastCall ti
 	}
 	if p.PaperCloses != nil {
 		if ref.PaperCloses, err = zonedTime("paper_closes", p.PaperCloses, zone); err != nil {
+			return err
+		}
+	}
+	if ref.Firm = p.Deadline != nil; p.PaperDeadline != nil {
+		if ref.PaperDeadline, err = zonedTime("paper_deadline", p.PaperDeadline, zone); err != nil {
 			return err
 		}
 	}

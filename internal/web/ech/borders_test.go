@@ -44,6 +44,15 @@ func TestNoCircleIsFullyCountedWhosePaperHasCrossedTheBorder(t *testing.T) {
 	}
 }
 
+func TestADeadlineJustBeforeMidnightKeepsItsPollingDay(t *testing.T) {
+	t.Parallel()
+	m := federationtest.New(cantonSpec()).Manifest
+	m.Referenda[0].Closes = time.Date(2025, 2, 9, 23, 59, 59, 0, m.Local(m.Referenda[0].Closes).Location()).Add(m.Mixing.LastCall)
+	if day := results.PollingDay(m, 0); day != "2025-02-09" {
+		t.Errorf("the polling day is %s", day)
+	}
+}
+
 func TestEachPollingDayHasItsOwnDelivery(t *testing.T) {
 	t.Parallel()
 	spec := cantonSpec()

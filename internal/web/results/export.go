@@ -147,8 +147,7 @@ func number(n *uint64) string {
 	return strconv.FormatUint(*n, 10)
 }
 
-// PollingDay returns the date on which the last of a question's polls close, online or on paper. Midnight ends a day.
+// PollingDay returns the date of the voters' last deadline in a question, online or on paper. Midnight ends a day.
 func PollingDay(m *federation.Manifest, referendum int) string {
-	q := &m.Referenda[referendum]
-	return m.Local(slices.MaxFunc([]time.Time{q.Closes, q.PaperCloses}, time.Time.Compare).Add(-time.Millisecond)).Format(time.DateOnly)
+	return m.Local(m.LastDeadline(referendum).Add(-time.Millisecond)).Format(time.DateOnly)
 }

@@ -96,12 +96,19 @@ func (r *Result) timetable() *News {
 	}
 	last, sure := r.lastClose(closes)
 	willClose := []figure.Sentence{say("time.closes"+extended, closes)}
+	if r.question().Firm {
+		willClose = slices.Insert(willClose, 0, say("time.deadline", r.m.DeadlineBefore(r.referendum, false, closes)))
+	}
 	if last.After(closes) {
 		willClose = append(willClose, say("time.extended", last))
 	}
 	paper := r.lastPaperClose()
+	onPaper := []figure.Sentence{say("time.paper", paper)}
+	if deadline := r.m.DeadlineBefore(r.referendum, true, paper); !deadline.IsZero() {
+		onPaper = slices.Insert(onPaper, 0, say("time.paperDeadline", deadline))
+	}
 	if paper.After(last) {
-		willClose = append(willClose, say("time.paper", paper))
+		willClose = append(willClose, onPaper...)
 	}
 	switch {
 	case r.Voting == NotOpen:
@@ -113,7 +120,7 @@ func (r *Result) timetable() *News {
 	case r.at.Before(last):
 		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), last))
 	case r.at.Before(paper):
-		return r.newNews("news.paperOpen", say("time.paper", paper), say("news.noCount", time.Time{}))
+		return r.newNews("news.paperOpen", append(onPaper, say("news.noCount", time.Time{}))...)
 	}
 	news := r.newNews("news.closed", say("time.closed"+extended, closes))
 	if !sure && r.mayBeOpen() {

@@ -99,6 +99,17 @@ func TestAnArchiveGivesTheSameResultsWithoutAServer(t *testing.T) {
 	wantWords(t, all[1], "Not in this archive")
 }
 
+func TestTheResultsGiveTheVotersOwnDeadlines(t *testing.T) {
+	spec, closes := federationtest.Flat(40, 40), time.Now().Add(time.Hour)
+	spec.Referenda = []federation.DraftReferendum{{
+		ID: "rail", Opens: closes.Add(-2 * time.Hour), Closes: closes, PaperCloses: closes.Add(3 * time.Hour),
+		Deadlines: federation.Deadlines{Firm: true, PaperDeadline: closes.Add(time.Hour)},
+	}}
+	n := publictest.Start(t, federationtest.New(spec))
+	wantWords(t, read(t, n, "TOP", results.Alone), "Voters must begin by", "Paper ballots must be handed in by", `"deadline"`, `"paper_deadline"`)
+	wantWords(t, read(t, closingIn(t, time.Hour), "TOP", results.Alone), "!must begin", `!"deadline"`)
+}
+
 func TestAnExtensionIsNotToldAsAClose(t *testing.T) {
 	n := closingIn(t, -time.Hour)
 	town := n.Offices[n.Office("O-0-1")]

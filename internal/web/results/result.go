@@ -106,6 +106,9 @@ type Referendum struct {
 	Opens        time.Time `json:"opens"`
 	Closes       time.Time `json:"closes"`
 	PaperCloses  time.Time `json:"paper_closes,omitzero"`
+	// Deadline and PaperDeadline are the voters' own, where the plan names them.
+	Deadline      time.Time `json:"deadline,omitzero"`
+	PaperDeadline time.Time `json:"paper_deadline,omitzero"`
 
 	quorum, majority figure.Threshold
 }
@@ -252,6 +255,7 @@ func newResult(m *federation.Manifest, referendum int) *Result {
 		Version: Version, Voting: Closed, Manifest: hex.EncodeToString(m.Hash[:]), m: m, referendum: referendum, at: time.Now(),
 		Referendum: Referendum{
 			ID: q.ID, District: m.Offices[q.District].ID, Classes: classes, Opens: q.Opens, Closes: q.Closes, PaperCloses: q.PaperCloses,
+			Deadline: m.FirmDeadline(referendum), PaperDeadline: q.PaperDeadline,
 			Proposal: proposal, Blank: q.Rule.Blank, quorum: threshold(q.Rule.Quorum), majority: threshold(q.Rule.Majority),
 		},
 	}

@@ -25,6 +25,7 @@ import (
 // and last call 8 s before the close. Times count from the opening.
 //
 //	office roll=N closes=(T,...)  begins afresh, with a lane for each closing time. Its pool has a floor, unless pools=empty
+//	                              With firm=(LANE,...) the last call of those is the law's deadline
 //	join VOTERS                   such as 1-40; see [office.join] for what may follow
 //	copy VOTERS door=N            has the join of their first devices come again by that door
 //	leave VOTERS [how=HOW]        closes their connections, or has them say "goodbye", or their packets be "stopped"
@@ -49,7 +50,7 @@ func TestScripts(t *testing.T) {
 			}
 			for i, c := range commands {
 				if names[i] == "office" {
-					o = newOffice(c.number("roll"), c.durations("closes"))
+					o = newOffice(c.number("roll"), c.durations("closes"), parseAll(c.values("firm"), strconv.Atoi)...)
 				}
 				o.obey(names[i], c)
 			}

@@ -1,0 +1,32 @@
+package setup
+
+import (
+	"fmt"
+	"strings"
+
+	"referendum/federation"
+	"referendum/internal/room"
+)
+
+// A manifest has the plan's voting page only as the address of its towns' waiting room, which lies beside that page.
+
+func waitingRoomAt(page string) string { return strings.TrimSuffix(page, "/") + "/" + room.FileName }
+
+// VotingPage returns the address that the plan has named. It is empty if the vote has no waiting room.
+func VotingPage(m *federation.Manifest) string {
+	for i := range m.Offices {
+		if page, found := strings.CutSuffix(m.Offices[i].WaitingRoom, room.FileName); found {
+			return page
+		}
+	}
+	return ""
+}
+
+// CheckVotingPage refuses an address that officials have typed, if the manifest has another. A query, such as for a language, is their own.
+func CheckVotingPage(m *federation.Manifest, typed string) error {
+	bare, _, _ := strings.Cut(typed, "?")
+	if page := VotingPage(m); page != "" && waitingRoomAt(bare) != waitingRoomAt(page) {
+		return fmt.Errorf("the manifest names the voting page %s, and not %s. The letters would send voters with their codes to the wrong place", page, typed)
+	}
+	return nil
+}
