@@ -27,3 +27,21 @@ func TestTheOfficesAboveKnowBothExtensionsOfATown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExtensionOfThePaperPollsHidesNoneOnline(t *testing.T) {
+	t.Parallel()
+	for _, online := range []time.Duration{laterPaperClose - time.Second, laterPaperClose} {
+		v := newTwoPolls(t, 1, plannedPaperClose)
+		v.Pass(5 * time.Second)
+		v.must(v.order(v.village, v.extension(v.village, laterPaperClose, true)))
+		v.Pass(2 * time.Second)
+		v.must(v.order(v.village, v.extension(v.village, online, false)))
+		v.Pass(2 * time.Second)
+		for office, child := range map[int]string{v.Federation.Office("Q"): "V", v.top: "Q"} {
+			said := v.Running(office)[0].Status().Referenda[0]
+			if !said.Extended[child].Equal(federationtest.Opens.Add(online)) || !said.LastPoll().Equal(federationtest.Opens.Add(laterPaperClose)) {
+				t.Errorf("office %d says %+v", office, said)
+			}
+		}
+	}
+}

@@ -70,16 +70,16 @@ type Ledger struct {
 
 	// The applied state.
 	known      map[subject]hours
-	intents    map[subject]plea            // of the towns whose keys this office holds
-	appeals    map[subject]plea            // of the towns beneath it
-	latest     map[int]record.Announcement // of this office and those beneath it, by referendum
-	whole      map[int]time.Time           // the latest closing time of an order for all of this office, by referendum
-	ended      map[subject]bool            // the towns whose failure this holder has allowed
-	disclaimed map[subject]bool            // the towns that have closed in spite of a plea
+	intents    map[subject]plea             // of the towns whose keys this office holds
+	appeals    map[subject]plea             // of the towns beneath it
+	latest     map[poll]record.Announcement // of this office and those beneath it
+	whole      map[int]time.Time            // the latest closing time of an order for all of this office, by referendum
+	ended      map[subject]bool             // the towns whose failure this holder has allowed
+	disclaimed map[subject]bool             // the towns that have closed in spite of a plea
 
 	offered map[subject]time.Time // the latest that has been on its way into the log
 	backlog proposer.Backlog[subject]
-	told    map[int]voices // by referendum: who has said that its log has the latest
+	told    map[poll]voices // who has said that its log has the latest
 	outbox  outbox.Outbox
 
 	passedOn          map[passer]merkle.Hash    // the last order of each
@@ -97,6 +97,14 @@ type Ledger struct {
 // A subject's office is a child of this one, or one whose keys it holds.
 type subject struct{ office, referendum int }
 
+// A poll tells the orders for a referendum's paper polls alone from those that keep it open online. The latest of each kind is passed on.
+type poll struct {
+	referendum int
+	paper      bool
+}
+
+func pollOf(n record.Announcement) poll { return poll{n.Order.Extend.Referendum, n.Order.Extend.Paper} }
+
 type hours struct {
 	order  *record.Order
 	closes time.Time
@@ -108,8 +116,8 @@ type hours struct {
 func New(c Config) *Ledger {
 	backlog := proposer.Backlog[subject]{Host: c.Host, Self: c.Self, Propose: c.Propose}
 	l := &Ledger{
-		Config: c, known: map[subject]hours{}, latest: map[int]record.Announcement{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
-		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[int]voices{},
+		Config: c, known: map[subject]hours{}, latest: map[poll]record.Announcement{}, whole: map[int]time.Time{}, offered: map[subject]time.Time{},
+		backlog: backlog, intentBacklog: backlog, appealBacklog: backlog, endBacklog: backlog, told: map[poll]voices{},
 		passedOn: map[passer]merkle.Hash{}, fetchAt: map[subject]time.Duration{}, intents: map[subject]plea{}, appeals: map[subject]plea{}, hearings: map[subject]*hearing{},
 		ended: map[subject]bool{}, intentions: map[intentionKey]*intention{}, enquiries: map[subject]*enquiry{}, closedBy: map[subject]voices{},
 		disclaimed: map[subject]bool{}, disclaimerBacklog: backlog,
@@ -126,7 +134,13 @@ func (l *Ledger) Closes(office, referendum int) time.Time {
 }
 
 // Latest returns the order that keeps this office, or one beneath it, open longest. It may be nil.
-func (l *Ledger) Latest(referendum int) *record.Order { return l.latest[referendum].Order }
+func (l *Ledger) Latest(referendum int) *record.Order {
+	online, paper := l.latest[poll{referendum, false}].Order, l.latest[poll{referendum, true}].Order
+	if online == nil || paper != nil && paper.Extend.Closes.After(online.Extend.Closes) {
+		return paper
+	}
+	return online
+}
 
 // Beneath returns until when this office was extended as a whole, if it was, and by id
 // the latest closing time of each child at or beneath which there is an extension. Both are of the online polls.
@@ -162,9 +176,15 @@ func (l *Ledger) subjects(n record.Announcement) (subjects []subject) {
 	return slices.Compact(subjects)
 }
 
-// news returns the subjects that an announcement would change.
+// news returns the subjects that an announcement would change. A holder goes only by the last poll, but a parent also states the online close.
 func (l *Ledger) news(n record.Announcement) []subject {
-	return slices.DeleteFunc(l.subjects(n), func(s subject) bool { return !n.Order.Extend.Closes.After(l.known[s].closes) })
+	return slices.DeleteFunc(l.subjects(n), func(s subject) bool {
+		e, known := n.Order.Extend, l.known[s]
+		if !e.Paper && l.Manifest.Offices[s.office].Parent == l.Self.Office {
+			return !e.Closes.After(known.online)
+		}
+		return !e.Closes.After(known.closes)
+	})
 }
 
 // Notify reports whether the log has an announcement's time or a later one, and otherwise asks those who can
@@ -292,13 +312,15 @@ func (l *Ledger) Apply(_ replica.Entry, effect []byte) {
 			}
 			continue
 		}
-		online := n.Order.Extend.Closes
-		if n.Order.Extend.Paper {
-			online = l.known[s].online
+		e, h := n.Order.Extend, l.known[s]
+		if e.Closes.After(h.closes) {
+			h.order, h.closes, h.late = n.Order, e.Closes, l.Ended(s.office, s.referendum)
 		}
-		l.known[s] = hours{n.Order, n.Order.Extend.Closes, online, l.Ended(s.office, s.referendum)}
-		if !l.offered[s].After(l.known[s].closes) {
-			l.backlog.Settle(s)
+		if !e.Paper {
+			h.online = e.Closes
+		}
+		if l.known[s] = h; !l.offered[s].After(h.closes) {
+			l.backlog.Settle(s) // an announcement that is still news comes again, since it has not been noted
 		}
 		l.moved(s)
 	}
@@ -313,8 +335,8 @@ func (l *Ledger) Extended(n record.Announcement) {
 	if !e.Paper && l.Manifest.Covers(n.Order.Office, l.Self.Office) && e.Closes.After(l.whole[e.Referendum]) {
 		l.whole[e.Referendum] = e.Closes
 	}
-	if last := l.Latest(e.Referendum); last == nil || e.Closes.After(last.Extend.Closes) {
-		l.latest[e.Referendum], l.told[e.Referendum] = n, voices{}
+	if last := l.latest[pollOf(n)].Order; last == nil || e.Closes.After(last.Extend.Closes) {
+		l.latest[pollOf(n)], l.told[pollOf(n)] = n, voices{}
 		if l.ready {
 			l.outbox.Send()
 		}

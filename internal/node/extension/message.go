@@ -21,7 +21,7 @@ const (
 	topicEnd          = 3 // u64 the closing time that the asker knows, u32 town, and a declaration of its failure, or of that of an office above it
 	topicEnded        = 4 // the answer, once no extension can follow: a subject
 	topicAnnouncement = 5 // an announcement follows, of an order that the town has carried out
-	topicNoted        = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds
+	topicNoted        = 6 // the answer, once the log has it: a subject, u64 closing time in Unix seconds, u8 1 if it was for paper alone
 	topicFetch        = 7 // a subject, whose latest announcement is wanted
 
 	topicAtWork  = 8  // a subject, whose office has been declared as failed
@@ -127,8 +127,8 @@ func (l *Ledger) Peer(from federation.ReplicaID, body []byte) {
 	case topicAnnouncement:
 		withAnnouncement(l.takeAnnouncement)
 	case topicNoted:
-		if s, closes := readSubject(r), time.Unix(int64(r.U64()), 0); r.Done() == nil {
-			l.takeNoted(from, s, closes)
+		if s, closes, paper := readSubject(r), time.Unix(int64(r.U64()), 0), r.Bool(); r.Done() == nil {
+			l.takeNoted(from, s, closes, paper)
 		}
 	case topicFetch:
 		withSubject(l.show)

@@ -22,7 +22,8 @@ func announcementMessage(n record.Announcement) []byte {
 
 func (l *Ledger) takeAnnouncement(from federation.ReplicaID, n record.Announcement) {
 	if l.ready && l.believes(from, n) && !l.offer(n) {
-		l.send(from, wire.AppendU64(townOf(n).append([]byte{version, topicNoted}), uint64(n.Order.Extend.Closes.Unix())))
+		e := n.Order.Extend
+		l.send(from, wire.AppendBool(wire.AppendU64(townOf(n).append([]byte{version, topicNoted}), uint64(e.Closes.Unix())), e.Paper))
 	}
 }
 
@@ -36,11 +37,11 @@ func (l *Ledger) believes(from federation.ReplicaID, n record.Announcement) bool
 	if !m.Covers(from.Office, n.Office) && !m.RecordsFor(from.Office, n.Office) {
 		return false
 	}
-	s, order := townOf(n), n.Order.Hash()
-	l.passedOn[passer{from, s}] = order
+	order := n.Order.Hash()
+	l.passedOn[passer{from, n.Office, pollOf(n)}] = order
 	senders, saying := &m.Offices[from.Office], 0
 	for replica := range senders.Replicas {
-		if l.passedOn[passer{federation.ReplicaID{Office: from.Office, Replica: replica}, s}] == order {
+		if l.passedOn[passer{federation.ReplicaID{Office: from.Office, Replica: replica}, n.Office, pollOf(n)}] == order {
 			saying++
 		}
 	}
@@ -50,12 +51,14 @@ func (l *Ledger) believes(from federation.ReplicaID, n record.Announcement) bool
 // A passer is a replica that has passed on an announcement about a town.
 type passer struct {
 	federation.ReplicaID
-	subject
+	town int
+	poll
 }
 
-func (l *Ledger) takeNoted(from federation.ReplicaID, s subject, closes time.Time) {
-	if last := l.latest[s.referendum]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
-		l.told[s.referendum][from] = sig.Signature{}
+func (l *Ledger) takeNoted(from federation.ReplicaID, s subject, closes time.Time, paper bool) {
+	p := poll{s.referendum, paper}
+	if last := l.latest[p]; last.Order != nil && last.Office == s.office && last.Order.Extend.Closes.Unix() == closes.Unix() {
+		l.told[p][from] = sig.Signature{}
 	}
 }
 
@@ -67,10 +70,16 @@ func (l *Ledger) fetch(s subject) {
 	}
 }
 
-// show sends the latest announcement of a town, if this is that town or one of its holders, and has any.
+// show sends the latest announcement of a town, if this is that town or one of its holders, and has any. The town sends that of each poll.
 func (l *Ledger) show(to federation.ReplicaID, s subject) {
-	if order := l.Of(s.office, s.referendum); l.ready && order != nil && l.Manifest.Offices[s.office].Municipal() {
-		l.send(to, announcementMessage(record.Announcement{Office: s.office, Order: order}))
+	orders := []*record.Order{l.known[s].order}
+	if s.office == l.Self.Office {
+		orders = []*record.Order{l.latest[poll{s.referendum, false}].Order, l.latest[poll{s.referendum, true}].Order}
+	}
+	for _, order := range orders {
+		if l.ready && order != nil && l.Manifest.Offices[s.office].Municipal() {
+			l.send(to, announcementMessage(record.Announcement{Office: s.office, Order: order}))
+		}
 	}
 }
 
@@ -89,12 +98,14 @@ func (l *Ledger) audience(referendum int) (offices []int) {
 // tell is a round of the outbox. It sends the latest announcements until they are answered, or their hard stop has passed.
 func (l *Ledger) tell() (again bool) {
 	for _, referendum := range l.Manifest.Offices[l.Self.Office].Referenda {
-		n := l.latest[referendum]
-		if n.Order == nil || !l.Clock().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
-			continue
-		}
-		if sent := l.ask(l.audience(referendum), l.told[referendum], announcementMessage(n)); sent {
-			again = true
+		for _, p := range []poll{{referendum, false}, {referendum, true}} {
+			n := l.latest[p]
+			if n.Order == nil || !l.Clock().Before(n.Order.Extend.Closes.Add(l.Manifest.Mixing.Overtime)) {
+				continue
+			}
+			if sent := l.ask(l.audience(referendum), l.told[p], announcementMessage(n)); sent {
+				again = true
+			}
 		}
 	}
 	return again
