@@ -10,6 +10,7 @@
 package rollup
 
 import (
+	"bytes"
 	"time"
 
 	"referendum/federation"
@@ -28,18 +29,19 @@ const resendEvery = 250 * time.Millisecond
 // encodeFilling returns a message of host.KindToParent, which is also the entry
 // of the parent's log. With an empty filling it only opens the link.
 func encodeFilling(f record.Filling) []byte {
-	if f.Declaration != nil {
-		return append(f.Append([]byte{version}), keepsWithdrawals)
+	if f.Empty() {
+		return f.Append([]byte{version})
 	}
-	return f.Append([]byte{version})
+	return append(f.Append([]byte{version}), keepsWithdrawals)
 }
 
-// keepsWithdrawals ends the entry of a declaration, and has the seal name the withdrawn towns in its gaps. Releases up
-// to 0.11.0 did neither, and their logs must replay to the same seal. Their entries end with the declaration's last line.
+// keepsWithdrawals ends the entry of a seal or a declaration, and has the parent's seal name the withdrawn towns in its gaps. Releases up
+// to 0.11.0 did neither, and their logs must replay to the same seal. So one such entry is enough, wherever the gap was recorded.
 const keepsWithdrawals = 1
 
-func isKeepingWithdrawals(entry []byte) bool {
-	return record.FillsWithFailure(entry[1:]) && entry[len(entry)-1] == keepsWithdrawals
+// isKeepingWithdrawals reports whether the entry of a filling has that end.
+func isKeepingWithdrawals(f record.Filling, entry []byte) bool {
+	return bytes.Equal(entry, encodeFilling(f))
 }
 
 func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filling, error) {
@@ -49,7 +51,7 @@ func openFilling(m *federation.Manifest, b []byte, memo *sig.Memo) (record.Filli
 	if err != nil {
 		return record.Filling{}, err
 	}
-	if isKeepingWithdrawals(b) {
+	if !f.Empty() && isKeepingWithdrawals(f, b) {
 		r.U8()
 	}
 	return f, r.Done()

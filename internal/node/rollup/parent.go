@@ -121,7 +121,7 @@ func (p *Parent) Apply(_ replica.Entry, effect []byte) {
 		return
 	}
 	filled := s.put(f)
-	s.sheet.keepsWithdrawals = s.sheet.keepsWithdrawals || isKeepingWithdrawals(effect)
+	s.sheet.keepsWithdrawals = s.sheet.keepsWithdrawals || isKeepingWithdrawals(f, effect)
 	referendum, child := subject(f)
 	log := p.host.Log().With("referendum", p.m.Referenda[referendum].ID, "child", p.m.Offices[child].ID)
 	switch {

@@ -215,7 +215,8 @@ func FuzzMessages(f *testing.F) {
 		if a, err := parseAck(data); err == nil && !bytes.Equal(a.encode(), data) {
 			t.Errorf("the acknowledgement %x came back as %x", data, a.encode())
 		}
-		if filling, err := openFilling(fed.Manifest, data, nil); err == nil && !bytes.Equal(encodeFilling(filling), data) {
+		if filling, err := openFilling(fed.Manifest, data, nil); err == nil && !bytes.Equal(encodeFilling(filling), data) &&
+			!bytes.Equal(filling.Append([]byte{version}), data) { // as releases up to 0.11.0 wrote it
 			t.Errorf("the filling %x came back as %x", data, encodeFilling(filling))
 		}
 	})

@@ -20,7 +20,7 @@ type sheet struct {
 	slots      []slot // in the order of the office's children
 	empty      int
 
-	keepsWithdrawals bool // one of its declarations says so
+	keepsWithdrawals bool // one of its entries says so
 }
 
 type slot struct {

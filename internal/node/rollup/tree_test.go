@@ -34,7 +34,8 @@ type tree struct {
 	seals    map[int]string      // by office, as first served anywhere
 	pushes   int
 
-	withdrawn []int // the towns that have told the offices above
+	withdrawn []int        // the towns that have told the offices above
+	unaware   map[int]bool // the parents that have missed those withdrawals
 }
 
 type node struct {
@@ -85,7 +86,12 @@ func (tr *tree) boot(id federation.ReplicaID, h host.Host, disk disklog.Disk) (_
 		return n, err
 	}
 	n.parent = NewParent(n.Publisher)
-	n.parent.Withdrawn = func(int) []int { return tr.withdrawn }
+	n.parent.Withdrawn = func(int) []int {
+		if tr.unaware[id.Office] {
+			return nil
+		}
+		return tr.withdrawn
+	}
 	config.Machine = n.parent
 	n.replica, err = replica.Open(config)
 	n.parent.Attach(n.replica)
