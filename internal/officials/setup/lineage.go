@@ -94,15 +94,15 @@ func earlierVote(old *federation.Manifest, fateOf func(*federation.Referendum) f
 	return vote
 }
 
-// correcting needs no line for a question that keeps its id, its district and its text. If only one of the questions is left
-// in each manifest, and under the same id, there is no other that it could be mistaken for, so that needs no line either.
+// correcting needs no line for a question that keeps its id, its district, its text and its options.
+// Any other needs one, since no program can tell a corrected misprint from a new question under the old id.
 func (p plannedFates) correcting(draft *federation.Draft, old *federation.Manifest) ([]federation.EarlierVote, error) {
 	asked := map[string]federation.DraftReferendum{}
 	for _, q := range draft.Referenda {
 		asked[q.ID] = q
 	}
 	last := earlierVote(old, func(q *federation.Referendum) federation.EarlierQuestion {
-		if now := asked[q.ID]; now.Question == q.Question && now.District == old.Offices[q.District].ID {
+		if now := asked[q.ID]; now.Question == q.Question && slices.Equal(now.Options, q.Options) && now.District == old.Offices[q.District].ID {
 			return federation.EarlierQuestion{Fate: federation.Repeated, As: q.ID}
 		}
 		return federation.EarlierQuestion{}
@@ -112,10 +112,6 @@ func (p plannedFates) correcting(draft *federation.Draft, old *federation.Manife
 	}
 	for _, q := range last.Questions {
 		delete(asked, q.As)
-	}
-	if open := unstated(last); len(open) == 1 && len(asked) == 1 && asked[open[0].ID].ID != "" && !hasDropped(old) {
-		open[0].Fate, open[0].As = federation.Repeated, open[0].ID
-		clear(asked)
 	}
 	const advice = `Say in the plan what became of each of these questions: "` + repeatedAs + `ID" if this vote puts it again in whatever words, ` +
 		`"finished" if its count stands, or "dropped". Whoever has had its paper ballot gets none for a question that repeats it`
@@ -133,12 +129,6 @@ func (p plannedFates) correcting(draft *federation.Draft, old *federation.Manife
 		votes = append(votes, vote)
 	}
 	return votes, checkStated(votes, advice)
-}
-
-func hasDropped(m *federation.Manifest) bool {
-	return slices.ContainsFunc(m.Corrected(), func(vote federation.EarlierVote) bool {
-		return slices.ContainsFunc(vote.Questions, func(q federation.EarlierQuestion) bool { return q.Fate == federation.Dropped })
-	})
 }
 
 // carry leads the question of a vote before the last one on to the new manifest. One that was dropped

@@ -63,7 +63,9 @@ func TestACorrectionSaysWhatBecameOfEachQuestion(t *testing.T) {
 	first := asking("q1=railway q2=road").Manifest
 	for _, c := range []struct{ questions, lines, want string }{
 		{"q1=railway q2=road q3=dam", "", "q1 repeated q1, q2 repeated q2"},
-		{"q1=tram q2=road", "", "q1 repeated q1, q2 repeated q2"},
+		{"q1=tram q2=road", "", `q1 = "..."`},
+		{"q1=tram q2=road", `q1 = "repeated as q1"`, "q1 repeated q1, q2 repeated q2"},
+		{"q1=tram q2=road", `q1 = "dropped"`, "q1 dropped, q2 repeated q2"},
 		{"q1=tram q2=road q3=railway", "", `q1 = "..."`},
 		{"q1=street q2=tram", "", "q1 = \"...\"\nq2 = \"...\""},
 		{"q1=street", "", "q1 = \"...\"\nq2 = \"...\""},
@@ -79,6 +81,13 @@ func TestACorrectionSaysWhatBecameOfEachQuestion(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func TestOtherOptionsMayMakeAnotherQuestion(t *testing.T) {
+	first, next := asking("mayor=Who?").Manifest, asking("mayor=Who?").Draft
+	next.Referenda[0].Options = []string{"Keller", "Rossi"}
+	_, err := plannedFates{}.lineage(&next, correcting(first))
+	wantError(t, err, `mayor = "..."`)
 }
 
 func TestASecondCorrectionLeadsEveryEarlierQuestionToItsOwn(t *testing.T) {
@@ -142,14 +151,15 @@ func TestARecordRefusesAManifestThatPassesOverItsLastVote(t *testing.T) {
 	following := func(old *federation.Manifest, questions string) *federation.Manifest {
 		return must.Get(freezeAfter(Papers{Sequel: Sequel{Follows: old, Counted: map[string]bool{"rail": true, "park": true}}}, questions, ""))
 	}
-	second, park := must.Get(freezeAfter(correcting(first), "rail=tram", "")), following(first, "park=park")
-	sibling := must.Get(freezeAfter(correcting(first), "rail=train", ""))
+	reworded := tableOf(first, "rail = 'repeated as rail'")
+	second, park := must.Get(freezeAfter(correcting(first), "rail=tram", reworded)), following(first, "park=park")
+	sibling := must.Get(freezeAfter(correcting(first), "rail=train", reworded))
 	wantError(t, after(first).checkLineage(asking("other=words").Manifest), "neither follows nor corrects")
 	wantError(t, after(first, second).checkLineage(park), "neither follows nor corrects")
 	wantError(t, after(first, park).checkLineage(following(first, "dam=dam")), "neither follows nor corrects")
 	wantError(t, after(first, second).checkLineage(sibling), "corrected already")
-	wantError(t, after(first, second).checkLineage(must.Get(freezeAfter(correcting(sibling), "rail=bus", ""))), "corrected already")
-	after(first, park, second, second, first, must.Get(freezeAfter(correcting(second), "rail=bus", "")))
+	wantError(t, after(first, second).checkLineage(must.Get(freezeAfter(correcting(sibling), "rail=bus", tableOf(sibling, "rail = 'repeated as rail'")))), "corrected already")
+	after(first, park, second, second, first, must.Get(freezeAfter(correcting(second), "rail=bus", tableOf(second, "rail = 'repeated as rail'"))))
 	// The park's vote was frozen early, and stays the last when the one before it is corrected.
 	after(first, park, second, following(park, "dam=dam"))
 	wantError(t, after(first, park, second).checkLineage(following(second, "dam=dam")), "neither follows nor corrects")
