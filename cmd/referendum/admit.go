@@ -46,11 +46,12 @@ func (c *reinstateCmd) undo(ctx context.Context, d *desk, row clerk.Row, standin
 }
 
 type admitCmd struct {
-	Letter string `arg:"" help:"The id on the letter of the reserve that the resident gets."`
-	ID     string `required:"" help:"The resident's id in the register."`
-	Name   string `required:"" help:"The resident's name. Neither is published."`
-	Moved  string `xor:"origin" required:"" placeholder:"DEPARTURE" help:"What cancel --cause moved printed at the office that the resident has left."`
-	New    bool   `xor:"origin" required:"" help:"The resident is on no office's roll."`
+	Letter     string `arg:"" help:"The id on the letter of the reserve that the resident gets."`
+	ID         string `required:"" help:"The resident's id in the register."`
+	Name       string `required:"" help:"The resident's name. Neither is published."`
+	Moved      string `xor:"origin" required:"" placeholder:"DEPARTURE" help:"What cancel --cause moved printed at the office that the resident has left."`
+	New        bool   `xor:"origin" required:"" help:"The resident is on no office's roll."`
+	NeverMoved bool   `help:"With --new: no other office has admitted this resident, whom a correction of release 0.10.0 has left out."`
 	deskFlags
 	signing
 }
@@ -72,7 +73,9 @@ func (c *admitCmd) Run(ctx context.Context) error {
 	}
 	m, admission := d.client.Manifest(), record.Admission{Credential: row.Key}
 	if c.New {
-		err = d.book.CheckOnNoRoll(m, row)
+		if err = d.book.CheckOnNoRoll(m, row); c.NeverMoved && errors.Is(err, clerk.ErrMayHaveMoved) {
+			err = nil
+		}
 	} else {
 		admission.Departure, err = d.departure(ctx, c.Moved)
 	}

@@ -50,18 +50,23 @@ func (b *PollBook) Newcomer(spareID, id, name string) (Row, error) {
 	return row, nil
 }
 
-// CheckOnNoRoll refuses a resident who may have a vote at another place.
+// CheckOnNoRoll refuses a resident who may have a vote at another place. It is [ErrMayHaveMoved] only if there is no other doubt.
 func (b *PollBook) CheckOnNoRoll(m *federation.Manifest, newcomer Row) error {
-	if err := b.checkLeftOut(newcomer); err != nil {
-		return err
+	leftOut := b.checkLeftOut(newcomer)
+	if leftOut != nil && !errors.Is(leftOut, ErrMayHaveMoved) {
+		return leftOut
 	}
 	place, err := residents.EnrolledElsewhere(m, filepath.Dir(b.path), residents.Person{ID: newcomer.ID, Name: newcomer.Name})
 	if place != "" {
 		return fmt.Errorf("the list of residents had the id %s at %s: have that give `cancel --cause moved`, and admit the resident with --moved. "+
 			"If a correction has left the resident off its roll, it gives `admit --new` first", newcomer.ID, place)
 	}
-	return err
+	return cmp.Or(err, leftOut)
 }
+
+// ErrMayHaveMoved is the one refusal of a newcomer that officials can overrule, since only they can find out.
+var ErrMayHaveMoved = errors.New("a correction has left the resident off this roll, and its files do not say whether that was for a move. " +
+	"If another office has admitted them, have that give `cancel --cause moved`, and admit them with --moved. If none has, add --never-moved")
 
 // checkLeftOut refuses a resident whom a correction has left off this roll, since another office has them.
 func (b *PollBook) checkLeftOut(newcomer Row) error {
@@ -71,8 +76,12 @@ func (b *PollBook) checkLeftOut(newcomer Row) error {
 	}
 	why := map[residents.Fate]string{residents.PaperElsewhere: "has a paper ballot of", residents.MovedAway: "has moved to"}
 	for person, fate := range leftOut {
-		if why[fate] != "" && newcomer.isOf(person.ID, person.Name) {
+		switch {
+		case !newcomer.isOf(person.ID, person.Name):
+		case why[fate] != "":
 			return fmt.Errorf("resident %v %s another office: have that give `cancel --cause moved`, and admit the resident with --moved", person, why[fate])
+		case fate == residents.MayHaveMoved:
+			err = fmt.Errorf("resident %v: %w", person, ErrMayHaveMoved)
 		}
 	}
 	return err

@@ -1,12 +1,14 @@
 package clerk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/officials/residents"
 	"referendum/merkle"
 )
@@ -56,4 +58,35 @@ func TestNoResidentOfAComparedRollIsAdmittedAsANewcomer(t *testing.T) {
 		t.Error("a resident of B gets a second letter")
 	}
 	must.Do(book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Cy"}))
+}
+
+// Release 0.10.0 wrote the same row for a resident who had died as for one who had moved, and no enrolled.csv.
+func TestWhomAnOlderCorrectionLeftOutMayHaveMoved(t *testing.T) {
+	ben := residents.Person{ID: "2", Name: "Ben"}
+	corrected := func(fates map[residents.Person]residents.Fate) (dir string, admit func() error) {
+		dir, fates[residents.Person{ID: "1", Name: "Ada"}] = filepath.Join(t.TempDir(), "voters"), residents.KeepsLetter
+		list := residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "M0", Earlier: residents.Earlier{Rolls: []merkle.Hash{{1}}, Fates: fates}}
+		must.Get(residents.Import(t.Context(), list, 1, dir))
+		book := must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName)))
+		return dir, func() error { return book.CheckOnNoRoll(twoTowns.Manifest, Row{ID: ben.ID, Name: ben.Name}) }
+	}
+	dir, admit := corrected(map[residents.Person]residents.Fate{ben: residents.LeftOut})
+	must.Do(admit())
+	must.Do(os.Remove(filepath.Join(dir, residents.EnrolledName)))
+	if err := admit(); !errors.Is(err, ErrMayHaveMoved) {
+		t.Errorf("with the older files: %v", err)
+	}
+	if _, admit := corrected(must.Get(residents.ReadLeftOut(dir))); !errors.Is(admit(), ErrMayHaveMoved) {
+		t.Errorf("after a further correction: %v", admit())
+	}
+}
+
+func TestNoResidentOfASeparateListIsAdmittedAsANewcomer(t *testing.T) {
+	known.Bug(t, "two-towns-give-two-letters", "gets a second letter")
+	dir := filepath.Join(t.TempDir(), "voters")
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n1,Ada\n"), Office: "A"}, 1, dir))
+	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader("id,name\n2,Ben\n"), Office: "B"}, 1, dir+"-of-B"))
+	if must.Get(ReadPollBook(filepath.Join(dir, residents.PollbookName))).CheckOnNoRoll(twoTowns.Manifest, Row{ID: "2", Name: "Ben"}) == nil {
+		t.Error("a resident of B gets a second letter")
+	}
 }

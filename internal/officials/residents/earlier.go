@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ const LeftOutName = "left-out.csv"
 // whyColumn is that file's heading for whyLeftOut.
 const whyColumn = "why"
 
-var whyLeftOut = map[Fate]string{PaperElsewhere: "on paper at another office", MovedAway: "moved to another office"}
+var whyLeftOut = map[Fate]string{PaperElsewhere: "on paper at another office", MovedAway: "moved to another office", MayHaveMoved: "not noted"}
 
 // A Person is a resident as a poll book has them.
 type Person struct{ ID, Name string }
@@ -37,6 +38,7 @@ const (
 	PaperElsewhere      // has moved here, and stays in the electorate of the office that gave them a paper ballot
 	OnPaper             // stays in the electorate, and gets no code
 	LeftOut             // has died, or lost the right to vote in another way
+	MayHaveMoved        // is one or the other, since an import of release 0.10.0 did not note which
 	MovedAway           // has left for an office that has admitted them, or may have
 )
 
@@ -194,13 +196,17 @@ func ReadLeftOut(dir string) (people map[Person]Fate, _ error) {
 		return nil, err
 	}
 	people = map[Person]Fate{}
+	unexplained := LeftOut
+	if _, err := os.Stat(filepath.Join(dir, EnrolledName)); err != nil { // which each import writes that notes the movers
+		unexplained = MayHaveMoved
+	}
 	for _, line := range lines {
 		why, _ := line.Under(whyColumn)
 		if line.Cells[2] != CheckValue(line.Cells[0], line.Cells[1]+why) {
 			return nil, fmt.Errorf("%s: line %d was changed: give the file as `roll import` wrote it", path, line.Number)
 		}
 		person := Person{spreadsheet.Plain(line.Cells[0]), spreadsheet.Plain(line.Cells[1])}
-		people[person] = LeftOut
+		people[person] = unexplained
 		for fate, words := range whyLeftOut {
 			if why == words {
 				people[person] = fate
