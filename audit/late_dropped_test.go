@@ -155,9 +155,12 @@ func TestNoReasonForSomethingElseTakesATownsLateOrdersForNone(t *testing.T) {
 	})
 	v.file(rt.PaperCount(v.Federation, "A", 24, 21, 0), rt.PaperCount(v.Federation, "B", 15, 15, 0))
 	v.StopOffice(village)
-	for reason, isRefused := range map[string]bool{"Because D has failed": true, "B is gone for good.": false} {
-		if _, err := canvass.DraftCertificate(t.Context(), v.Client(), 0, reason, time.Second); (err != nil) != isRefused {
-			t.Errorf("with the reason %q: %v", reason, err)
+	for _, reason := range []string{"Because D has failed", "D has failed, and B has not"} {
+		if c, err := canvass.DraftCertificate(t.Context(), v.Client(), 0, reason, time.Second, island); err == nil {
+			t.Errorf("with the reason %q the outcome is %s", reason, c.Outcome)
 		}
+	}
+	if _, err := canvass.DraftCertificate(t.Context(), v.Client(), 0, "It is gone for good.", time.Second, village); err != nil {
+		t.Errorf("with B given as lost: %v", err)
 	}
 }

@@ -89,3 +89,20 @@ func (c *Client) Registered(ctx context.Context, office, referendum int) (record
 		return a.Paper == b.Paper && a.Tokens == b.Tokens && a.Withdrawn == b.Withdrawn && a.Unfinished == b.Unfinished && slices.Equal(a.ByTown, b.ByTown)
 	})
 }
+
+// WithdrawnAt returns the ids of the towns whose withdrawal of a referendum an office above them has logged, as a majority of its replicas give them.
+func (c *Client) WithdrawnAt(ctx context.Context, office, referendum int) ([]string, error) {
+	return agreed(ctx, c, office, func(ctx context.Context, id federation.ReplicaID) ([]string, error) {
+		status, err := c.Status(ctx, id)
+		switch said := status.Referendum(c.manifest.Referenda[referendum].ID); {
+		case err != nil:
+			return nil, err
+		case !status.Ready:
+			return nil, api.ErrNotReady
+		case said == nil:
+			return nil, nil
+		default:
+			return said.WithdrawnAt, nil
+		}
+	}, slices.Equal)
+}

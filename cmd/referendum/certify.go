@@ -14,9 +14,10 @@ import (
 )
 
 type certifyCmd struct {
-	Referendum string   `arg:"" help:"The referendum."`
-	Count      []string `required:"" placeholder:"OPTION=N" sep:"none" help:"The ballots for an option, online and on paper together. Give it for each."`
-	Reason     string   `placeholder:"TEXT" help:"Why the result goes without the paper of a failed office. It is published."`
+	Referendum        string   `arg:"" help:"The referendum."`
+	Count             []string `required:"" placeholder:"OPTION=N" sep:"none" help:"The ballots for an option, online and on paper together. Give it for each."`
+	Reason            string   `placeholder:"TEXT" help:"Why the result goes without the paper of a failed office. It is published."`
+	WithoutLateOrders []string `placeholder:"TOWN" help:"A town below its floor that cannot be read. All its held ballots are taken as dropped. It needs a reason."`
 	signing
 	errand
 }
@@ -36,9 +37,16 @@ func (c *certifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	lost, err := readEach(c.WithoutLateOrders, func(id string) (int, error) { return setup.FindOffice(m, id) })
+	if err != nil {
+		return err
+	}
+	if len(lost) > 0 && c.Reason == "" {
+		return exitError{"--without-late-orders needs a --reason", exitUsage}
+	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
-	certificate, err := canvass.DraftCertificate(ctx, client, referendum, c.Reason, c.Timeout)
+	certificate, err := canvass.DraftCertificate(ctx, client, referendum, c.Reason, c.Timeout, lost...)
 	if err == nil {
 		err = c.checkStated(m, certificate.Certificate)
 	}

@@ -34,7 +34,7 @@ func (c *clerkCmd) Run(ctx context.Context) error {
 	if len(c.PollBook) == 0 {
 		c.PollBook = []string{usualBook()}
 	}
-	config := clerkpage.Config{Office: office, Books: c.PollBook, Timeout: c.Timeout, KeyFile: c.Key}
+	config := clerkpage.Config{Office: office, Books: c.PollBook, Timeout: c.Timeout, KeyFile: c.Key, Copies: copiesBeside(c.Manifest)}
 	config.Client = remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer config.Client.Close()
 	if c.Key != "" {

@@ -57,7 +57,7 @@ func (c *returnCmd) Run(ctx context.Context) error {
 	}
 	client := remote.NewClient(m, remote.ClientConfig{Official: true, Patience: c.Timeout / 2})
 	defer client.Close()
-	counter := canvass.Counter{Offices: client, Timeout: c.Timeout}
+	counter := canvass.Counter{Offices: client, Timeout: c.Timeout, Copies: copiesBeside(c.Manifest)}
 	drafts, err := counter.Prepare(ctx, rows, c.Recount)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was sent", err)
@@ -75,6 +75,10 @@ func (c *returnCmd) Run(ctx context.Context) error {
 		}
 	}
 	return fileReturns(ctx, counter, drafts)
+}
+
+func copiesBeside(manifest string) canvass.Copies {
+	return canvass.Copies{Dir: manifest + canvass.CopiesSuffix, Warn: func(err error) { warn([]string{err.Error()}) }}
 }
 
 func (c *returnCmd) rows(m *federation.Manifest) ([]canvass.Row, error) {

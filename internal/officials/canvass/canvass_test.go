@@ -36,6 +36,8 @@ type offices struct {
 	registered map[string]uint64
 	logs       map[string]record.Register // with all else that they say
 	sealed     map[int]record.Filling
+	withdrawn  []string // in the log of each office above
+	copies     canvass.Copies
 }
 
 func newOffices(m *federation.Manifest, officials []sig.PrivateKey, registered map[string]uint64) *offices {
@@ -79,6 +81,13 @@ func (o *offices) Fillings(_ context.Context, office, _ int) (fillings []record.
 	return fillings, nil
 }
 
+func (o *offices) WithdrawnAt(_ context.Context, office, _ int) ([]string, error) {
+	if o.down[office] {
+		return nil, api.ErrUnreachable
+	}
+	return o.withdrawn, nil
+}
+
 func (o *offices) File(ctx context.Context, f record.Filing) error {
 	f = must.Get(record.OpenFiling(o.m, f.Text))
 	o.Lock()
@@ -98,7 +107,7 @@ func (o *offices) File(ctx context.Context, f record.Filing) error {
 }
 
 func (o *offices) enter(t *testing.T, sheet string, recount bool) error {
-	path, counter := filepath.Join(t.TempDir(), "returns.csv"), canvass.Counter{Offices: o, Timeout: time.Minute}
+	path, counter := filepath.Join(t.TempDir(), "returns.csv"), canvass.Counter{Offices: o, Timeout: time.Minute, Copies: o.copies}
 	must.Do(os.WriteFile(path, []byte(sheet), 0o600))
 	rows, err := canvass.ReadSheet(o.m, path, "", map[string]string{canvass.FieldReferendum: o.m.Referenda[0].ID})
 	if err != nil {

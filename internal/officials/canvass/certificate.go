@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"referendum/api/remote"
 	"referendum/audit"
@@ -22,8 +20,8 @@ type Certification struct {
 	Unopened error
 }
 
-// DraftCertificate returns that of a referendum's figures as they stand.
-func DraftCertificate(ctx context.Context, client *remote.Client, referendum int, reason string, timeout time.Duration) (c Certification, _ error) {
+// DraftCertificate returns that of a referendum's figures as they stand. The lost towns are those whose late orders officials do without.
+func DraftCertificate(ctx context.Context, client *remote.Client, referendum int, reason string, timeout time.Duration, lost ...int) (c Certification, _ error) {
 	seal, err := client.Seal(ctx, client.Manifest().Referenda[referendum].District, referendum)
 	if err != nil {
 		return c, fmt.Errorf("the online total: %w", err)
@@ -34,7 +32,7 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if err != nil {
 		return c, err
 	}
-	if err := readVoided(ctx, client, book, seal.Seal, reason); err != nil {
+	if err := readVoided(ctx, client, book, seal.Seal, lost); err != nil {
 		return c, err
 	}
 	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && counter.stillHolds(ctx, book, last, seal) {
@@ -63,8 +61,8 @@ func (c Counter) stillHolds(ctx context.Context, book *record.Book, last *record
 }
 
 // readVoided tells a book what the late orders of the towns below their floor have done, where no seal says it.
-// The outcome may depend on a town that cannot be read. Only with a reason that names it are all its listed voters then taken as dropped.
-func readVoided(ctx context.Context, client *remote.Client, book *record.Book, seal *record.Seal, reason string) error {
+// The outcome may depend on a town that cannot be read. Only if officials give it as lost are all its listed voters then taken as dropped.
+func readVoided(ctx context.Context, client *remote.Client, book *record.Book, seal *record.Seal, lost []int) error {
 	m := client.Manifest()
 	towns := seal.MayHaveDropped(m)
 	if !record.DroppedMayGiveWay(m, seal.Referendum) || len(towns) == 0 {
@@ -78,18 +76,12 @@ func readVoided(ctx context.Context, client *remote.Client, book *record.Book, s
 	book.KnowVoided(seal, voided)
 	stated, _ := book.Decide(seal).Stated()
 	for _, town := range towns {
-		id := m.Offices[town].ID
-		if _, known := voided[town]; !known && stated == nil && !names(reason, id) {
+		if _, known := voided[town]; !known && stated == nil && !slices.Contains(lost, town) {
 			return fmt.Errorf("only the orders of %s tell how many of its dropped ballots gave way to paper, and they could not be read. "+
-				"Have it started, or name it in the reason to take none as having done so", id)
+				"Have it started, or give --without-late-orders %[1]s and a reason to take none as having done so", m.Offices[town].ID)
 		}
 	}
 	return nil
-}
-
-// names reports whether an office's id is a word of a text.
-func names(text, id string) bool {
-	return slices.Contains(strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '-' && r != '_' }), id)
 }
 
 // withDropped is [record.SignedSeal.WithDropped]. No certificate is made if it lacks a seal that it needs.

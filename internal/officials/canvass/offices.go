@@ -35,6 +35,7 @@ type Offices interface {
 	Registered(ctx context.Context, office, referendum int) (record.Register, error)
 	WaitSeal(ctx context.Context, office, referendum int) (*record.SignedSeal, error)
 	Fillings(ctx context.Context, office, referendum int) ([]record.Filling, error)
+	WithdrawnAt(ctx context.Context, office, referendum int) ([]string, error)
 	File(context.Context, record.Filing) error
 }
 
@@ -42,6 +43,7 @@ type Offices interface {
 type Counter struct {
 	Offices Offices
 	Timeout time.Duration
+	Copies  Copies
 }
 
 type shelf struct{ office, referendum int }
@@ -54,6 +56,8 @@ type Knowledge struct {
 	registers map[shelf]record.Register
 	beneath   map[shelf][]record.Filling // of those seals that have a withdrawal
 	needed    map[int]bool               // by referendum; see [Counter.askForRulings]
+	withdrawn map[shelf]bool             // of the towns that do not answer; see [Counter.loggedWithdrawals]
+	sent      []*record.Return           // from this machine; see [Copies]
 }
 
 // A role is what an office is to some rows. It has the highest that any row gives it.
@@ -88,6 +92,7 @@ func (c Counter) Ask(ctx context.Context, rows []Row) (*Knowledge, error) {
 	if err := c.checkNotWithdrawnAbove(ctx, rows); err != nil {
 		return k, err
 	}
+	k.withdrawn, k.sent = c.loggedWithdrawals(ctx, k.unheardTowns(rows)), c.Copies.read(m)
 	c.askForRulings(ctx, k, rows)
 	hosts := map[shelf]role{}
 	for _, host := range k.unheardHosts(rows) {
@@ -231,7 +236,7 @@ func (k *Knowledge) mayBeWithdrawn(at shelf, town int) (withdrawn, failed bool) 
 	}
 	electorate, known := seal.WithdrawnUnder(k.m, town)
 	_, failed = seal.GapOver(k.m, town)
-	return electorate > 0 || !known, failed
+	return electorate > 0 || !known || k.withdrawn[shelf{town, at.referendum}], failed
 }
 
 // sealedRegister returns what a municipal office's seal tells of it, or nil. Its parent has that seal too.
@@ -279,7 +284,7 @@ func (c Counter) CheckPassedBy(ctx context.Context, book *record.Book, seal *rec
 		})
 	}
 	_ = asking.Wait() // each error is in its place
-	return errors.Join(faults...)
+	return errors.Join(append(faults, c.checkNoneWithdrawn(ctx, book, seal))...)
 }
 
 func (c Counter) checkExcused(ctx context.Context, book *record.Book, town record.Town) error {
@@ -345,6 +350,7 @@ func (k *Knowledge) stuckBeneath(office int, r *record.Return) bool {
 // the floor go last and one by one, the largest first, since each return may make them needless.
 func (c Counter) File(ctx context.Context, drafts []Draft) []error {
 	errs, plain, small := make([]error, len(drafts)), map[shelf][]int{}, map[shelf][]int{}
+	defer c.Copies.keep(drafts)(errs)
 	for i, d := range drafts {
 		switch own, taker := (shelf{d.Town.Office, d.Referendum}), (shelf{d.HandedTo, d.Referendum}); {
 		case d.Filed:

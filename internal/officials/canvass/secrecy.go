@@ -18,18 +18,22 @@ import (
 // A town's office knows nothing of the counts that other offices have taken, and publishes what it takes. So
 // it falls to the officials' program to hold a count against all the others before it leaves their machine.
 
-// published returns every known return by referendum, those of the highest offices first.
+// published returns every known return by referendum, those of the highest offices first. Last come those that only this machine knows of.
 func (k *Knowledge) published() map[int][]*record.Return {
 	all, seen := map[int][]*record.Return{}, map[merkle.Hash]bool{}
-	for _, s := range slices.SortedFunc(maps.Keys(k.books), func(a, b shelf) int {
-		return cmp.Or(len(k.m.Ancestors(a.office))-len(k.m.Ancestors(b.office)), a.office-b.office)
-	}) {
-		for _, r := range k.books[s].AllReturns() {
+	add := func(returns []*record.Return) {
+		for _, r := range returns {
 			if hash := r.Hash(); !seen[hash] {
-				all[s.referendum], seen[hash] = append(all[s.referendum], r), true
+				all[r.Referendum], seen[hash] = append(all[r.Referendum], r), true
 			}
 		}
 	}
+	for _, s := range slices.SortedFunc(maps.Keys(k.books), func(a, b shelf) int {
+		return cmp.Or(len(k.m.Ancestors(a.office))-len(k.m.Ancestors(b.office)), a.office-b.office)
+	}) {
+		add(k.books[s].AllReturns())
+	}
+	add(slices.SortedStableFunc(slices.Values(k.sent), byRevision))
 	return all
 }
 

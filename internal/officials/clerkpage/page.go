@@ -20,6 +20,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/officials/canvass"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/web/texts"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	Office  int
 	Books   []string      // the paths of the office's poll books
 	Timeout time.Duration // for each question to an office
+	Copies  canvass.Copies
 	// Tray has the desk's key, which lies in KeyFile. Without one, the page scans no cards.
 	Tray    *clerk.Tray
 	KeyFile string

@@ -180,7 +180,7 @@ func (v *visit) tryToReturn(s subject) error {
 	if err != nil {
 		return err
 	}
-	counter := canvass.Counter{Offices: v.Client, Timeout: v.Timeout}
+	counter := canvass.Counter{Offices: v.Client, Timeout: v.Timeout, Copies: v.Copies}
 	drafts, err := counter.Prepare(v.r.Context(), []canvass.Row{row}, v.r.PostForm.Has("recount"))
 	if err != nil {
 		return v.wordMistake(err)

@@ -1,0 +1,44 @@
+package canvass_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"referendum/federation"
+	"referendum/federation/federationtest"
+	"referendum/internal/base/must"
+	"referendum/internal/officials/canvass"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// Release 0.11.0 has recorded M1 as failed and has sealed the total, which does not say that M1 had withdrawn the vote.
+func TestAWithdrawalThatOnlyTheDistrictsLogHasKeepsATownsPaperOut(t *testing.T) {
+	t.Parallel()
+	const count, none = viaHeader + "M1,40,40,30,10,0,TOP,It is off\n", viaHeader + "M1,40,0,0,0,0,TOP,It was withdrawn\n"
+	spec := federationtest.Flat(100, 100)
+	spec.Version = federation.LineageVersion
+	f := federationtest.New(spec)
+	o := newOffices(f.Manifest, f.Officials[f.Manifest.Top], nil)
+	o.sealed = maps.Collect(slices.All(recordtest.RollUp(f, 0, func(office int) record.Filling {
+		return map[int]record.Filling{0: recordtest.Sealed(f, 0, 0, 30, 20, 0), 1: recordtest.Failed(f, 0, 1, "It is off")}[office]
+	})))
+	o.down[1], o.withdrawn = true, []string{"M1"}
+	o.expectRefusal(t, count, false, "withdrawn")
+
+	o.withdrawn = nil // as for the earlier release, which took that count
+	must.Do(o.enter(t, count, false))
+	o.withdrawn = []string{"M1"}
+	certifiable := func() error {
+		return canvass.Counter{Offices: o, Timeout: time.Minute}.CheckPassedBy(t.Context(), o.books[o.m.Top], o.sealed[o.m.Top].Seal.Seal)
+	}
+	if err := certifiable(); !strings.Contains(fmt.Sprint(err), "withdrawn in M1") {
+		t.Errorf("certifying with that count gives %v", err)
+	}
+	must.Do(o.enter(t, none, true))
+	must.Do(certifiable())
+}
