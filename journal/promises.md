@@ -227,3 +227,14 @@ A model that had not written the pace found both. It also read three of the repl
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Not yet |
+
+### Tests that were replaced during the work on wrong results
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `rollup.TestADeclarationOfAnEarlierReleaseGivesItsOwnSeal` | It demanded a total without the withdrawal although the new release had filled the other slots, which was [the bug](bugs/withdrawn-towns-paper-passed-its-region.md#in-a-vote-that-0110-began) | As `TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal`, the old seal from a log that is all old, and the withdrawal otherwise | Not yet |
+| `rollup`'s fuzz test of fillings | An entry of 0.11.0 lacks the last byte | An entry that opens is the new or the old encoding of its filling | Not yet |
+| `setup.TestACorrectionSaysWhatBecameOfEachQuestion`, and the corrections in `TestARecordRefusesAManifestThatPassesOverItsLastVote` | They took a reworded question for repeated | A refusal, and the stated fate once the plan has it | Not yet |
+| `letters.TestALetterIsWhollyInItsLanguage` | It expected `paper_closes` on the letter | The same words, of `paper_deadline` | Not yet |
+| `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Not yet |
+| `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Not yet |

@@ -4,6 +4,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 An entry describes the code of its time, and some of that is gone. [Lodging](../pool.md) replaced gatherings, final batches and the reserve of waiting voters. [One rule for lost time](../lost-time.md) replaced roll calls, [keepers](../keepers.md) replaced `vouch`, and [corrections](../corrections.md) now keep their cancellations.
 
+- [A word in a certificate's reason was taken for consent](a-reason-was-taken-for-consent.md)
 - [Abstentions won a plurality](abstentions-won-a-plurality.md)
 - [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
@@ -213,6 +214,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
 - [A left-out keeper's old copy undid the ballots saved since the order](left-out-keeper-undoes-later-ballots.md)
 - [A resident whom another town has left out is refused](left-out-resident-could-not-be-admitted.md)
+- [Letters named another voting page than the manifest](letters-named-another-page.md)
 - [A liar beside an old disk forked an office with two or four keepers](liar-forks-two-or-four-keepers.md)
 - [A lying leader hid entries from a restored replica](liar-hid-entries-from-a-restored-replica.md)
 - [After a failover, one liar held a busy office](liar-holds-a-busy-office-after-a-failover.md)
@@ -257,6 +259,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A server's new key cost a slow voter her vote](new-key-costs-a-slow-voter.md)
 - [A new leader missed the voters whom a closed question had served](new-leader-misses-a-closed-questions-voters.md)
 - [A new leader held back the followers that it needed](new-leader-starved-its-followers.md)
+- [A new question passed for a corrected misprint](new-question-passed-for-a-misprint.md)
 - [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
 - [The next vote could take the servers of an extended one](next-vote-ignored-an-extension.md)
 - [Under a prefix, the settings for nginx broke the page or cached it for ten years](nginx-under-a-prefix.md)
@@ -266,6 +269,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A line without a route passed for offices that had hung up](no-route-taken-for-hanging-up.md)
 - [The upgrade notes let an old vote be ended for good](no-way-back.md)
 - [Another tab's vote could be taken off the list](notice-of-a-live-vote.md)
+- [Extensions, letters and exports gave hours that did not hold](officials-hours-were-not-the-voters.md)
 - [An admission of 0.9.0 could not be repeated](old-admission-could-not-be-repeated.md)
 - [One backup of 0.7.0 said that it served its seals, and served none](old-backup-serves-nothing.md)
 - [One try long ago made a late voter punctual](old-cast-made-voter-punctual.md)
@@ -319,6 +323,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The page went by what it had stored](page-went-by-what-it-had-stored.md)
 - [The results and the monitor misstated the wait for a count](pages-misstate-the-wait-for-a-count.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
+- [An extension of the paper polls hid an online one](paper-extension-hid-an-online-one.md)
 - [Paper was handed out, and listed, for a closed question](paper-for-a-closed-question.md)
 - [A dead paper voter still got her ballots, and they stayed owed](paper-key-could-not-die.md)
 - [A cancellation was refused, and then carried out](paper-refused-then-done.md)
@@ -406,6 +411,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second device with fewer questions cost a vote](second-device-with-fewer-questions.md)
 - [A question could be put again while its paper polls were open](second-manifest-during-the-paper-polls.md)
 - [A keeper's second outage unseated a sound leader](second-outage-unseats-the-leader.md)
+- [A second return could show a choice while the first could not be read](second-return-showed-a-choice.md)
 - [A second column `status` was ignored, and an unfinished count was filed](second-status-column.md)
 - [An office saw an outage, and closed all the same](seen-outage-is-not-made-up.md)
 - [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
@@ -478,6 +484,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Two requests for a new key had the same date](two-requests-in-one-second.md)
 - [Two slow devices of one voter ousted each other until the close](two-slow-devices-oust-each-other.md)
 - [An office had one state in a list, and another on its own page](two-states-of-one-office.md)
+- [Two towns with separate lists give a resident two letters](two-towns-give-two-letters.md)
 - [In a federation of two towns, one's failure took the other's vote](two-towns-one-down-no-relay.md)
 - [A mistyped figure hid another town's ballots](typed-figure-hid-a-town.md)
 - [A unanimous election passed a fence, and the office hung while it said that it was ready](unanimous-election-passes-a-fence.md)
@@ -493,12 +500,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Correcting a correction that had never run forgot the paper ballots](unstarted-correction-forgets-paper.md)
 - [An upgrade ended an open vote of an older release](upgrade-ends-an-open-vote.md)
 - [An extension that failed under 0.9.0 still locked the count](upgrade-keeps-a-false-extension.md)
+- [After an upgrade, a correction admitted a mover twice](upgraded-correction-admitted-a-mover.md)
 - [The results above a town hid its withdrawal until the close](upper-results-hid-a-withdrawal.md)
 - [The second verifier could not hold a large roll](verifier-and-large-rolls.md)
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
 - [Three faults after an amendment had become void](void-amendments.md)
 - [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
+- [A voter who came after the law's deadline was counted](vote-after-the-deadline-counted.md)
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
 - [A voter could take a relay's void key for the one in force](voter-lacks-a-relays-cutoff.md)
 - [A door that lost long packets served its voters late](voters-long-packets-lost.md)

@@ -10,6 +10,18 @@
 
 **Cost.** Such a `return` waits up to 5 s for the district's seal.
 
-**What is left.** If the district has no seal yet, the region still takes the count, and the provisional result shows it until a recount replaces it. Under manifest 6 the district's seal does not name that town, so the bug remains there.
+**What is left.** If the district has no seal yet, the region still takes the count, and the provisional result shows it until a recount replaces it.
 
 **Test.** `TestTheAuditOfPaperFindsAWithdrawnTownsCountThatItsProvinceTook`.
+
+## In a vote that 0.11.0 began
+
+**Cause.** An old log must replay to its old seal, so under manifest 6 a seal named withdrawn towns only if its own log had a declaration by the new release. A district whose region had recorded the failure had none.
+
+**Fix.** Every entry that fills a slot now ends with the byte that only declarations had. So a seal names those towns unless 0.11.0 has filled all its slots. If it has, the seal is final, but the logs above still have the town's report. `return` and `certify` then ask for those, and refuse that town's count. A count that stands is taken back by a recount of no ballots.
+
+**Cost.** One byte in each such entry. Under manifest 5 or 6, a return of a silent town waits up to 5 s for each 32 silent offices above.
+
+**What is left.** Where 0.11.0 has sealed the total, the result shows that town as failed, and not as withdrawn. A count that 0.11.0 has taken shows in the provisional result until its recount, a certificate that is already filed stands, and neither recount can know of the withdrawal. These cases were tested in packages, and not on real processes.
+
+**Tests.** `rollup.TestTheDistrictNamesAWithdrawnTownWhoseParentHadMissedThat`, `rollup.TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal` and `canvass.TestAWithdrawalThatOnlyTheDistrictsLogHasKeepsATownsPaperOut`.

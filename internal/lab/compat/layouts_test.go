@@ -51,8 +51,12 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 
 // changedSinceTheLastRelease are the layouts of 0.11.0 that are gone, and why each may be.
 var changedSinceTheLastRelease = []string{
-	// A declaration's entry may end with one more byte. One without it is read as before.
+	// The entry of a seal or a declaration may end with one more byte. One without it is read as before.
 	"# rollup.openFilling",
+	// A question has its deadlines only in manifest 7.
+	"# federation.appendReferendum", "# federation.readReferendum",
+	// The answer to an announcement passes only between servers.
+	"# extension.Peer",
 	// A certificate of version 3 is still read, and keeps its rules.
 	"CertificateVersion = 3\t# record",
 	// The versions themselves.
