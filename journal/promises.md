@@ -234,7 +234,7 @@ A model that had not written the pace found both. It also read three of the repl
 | --- | --- | --- | --- |
 | `rollup.TestADeclarationOfAnEarlierReleaseGivesItsOwnSeal` | It demanded a total without the withdrawal although the new release had filled the other slots, which was [the bug](bugs/withdrawn-towns-paper-passed-its-region.md#in-a-vote-that-0110-began) | As `TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal`, the old seal from a log that is all old, and the withdrawal otherwise | Not yet |
 | `rollup`'s fuzz test of fillings | An entry of 0.11.0 lacks the last byte | An entry that opens is the new or the old encoding of its filling | Not yet |
-| `setup.TestACorrectionSaysWhatBecameOfEachQuestion`, and the corrections in `TestARecordRefusesAManifestThatPassesOverItsLastVote` | They took a reworded question for repeated | A refusal, and the stated fate once the plan has it | Not yet |
+| `setup.TestACorrectionSaysWhatBecameOfEachQuestion`, and the corrections in `TestARecordRefusesAManifestThatPassesOverItsLastVote`, `TestACorrectionGivesTheDeadNoLetter` and `TestASmallFederationNeedsNoTree` | They took a reworded question for repeated | A refusal, and the stated fate once the plan has it | Not yet |
 | `letters.TestALetterIsWhollyInItsLanguage` | It expected `paper_closes` on the letter | The same words, of `paper_deadline` | Not yet |
 | `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Not yet |
 | `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Not yet |

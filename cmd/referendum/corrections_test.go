@@ -145,16 +145,19 @@ func (c correcting) cancelAndWithdraw() {
 func (c correcting) skipSteps() {
 	c.handInRolls("/voters", "/plain-voters")
 	c.expectFailure(freezeAnew+"--key organiser.key", "neither follows nor corrects")
+	c.run(fmt.Sprintf(`cp plan.toml unstated.toml && printf '\n[earlier.%.4x]\nrail = "repeated as rail"\n' >>plan.toml`, c.manifest.Hash))
 	c.expectFailure(freezeAnew+"--key organiser.key --replaces manifest", "no roll keeps the cancellations of HAMLET")
 	// An organiser with another key has no record, and one may say that no office ran while none answers. The town knows better.
 	lines := slices.Collect(maps.Keys(c.servers))
 	c.stop("", syscall.SIGTERM)
 	defer c.run(strings.Join(lines, ""))
-	for flags, refusal := range map[string]string{
-		"--key deputy.key": "neither follows nor corrects",
-		"--key clerk.key --replaces manifest --without-orders LV": "this office set up the vote",
+	unstated := strings.Replace(freezeAnew, "plan.toml", "unstated.toml", 1)
+	c.expectFailure(unstated+"--key clerk.key --replaces manifest --without-orders LV", `rail = "\.\.\."`)
+	for freeze, refusal := range map[string]string{
+		unstated + "--key deputy.key":                                          "neither follows nor corrects",
+		freezeAnew + "--key clerk.key --replaces manifest --without-orders LV": "this office set up the vote",
 	} {
-		c.fingerprint = exampleFingerprint.FindString(c.run("rm -f skipped && " + freezeAnew + flags))
+		c.fingerprint = exampleFingerprint.FindString(c.run("rm -f skipped && " + freeze))
 		c.expectFailure("referendum init north/skipped --keys north/keys --roll north/plain-voters/roll --manifest skipped --fingerprint '"+c.fingerprint+"'", refusal)
 	}
 }

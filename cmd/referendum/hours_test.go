@@ -34,6 +34,7 @@ func TestNoLetterNamesAnotherPageThanTheManifest(t *testing.T) {
 	spec.WaitingRoom = "https://vote.example.org/" + room.FileName
 	f := federationtest.New(spec)
 	v.write("manifest", string(f.Frozen))
+	v.fingerprint = f.Manifest.Fingerprint()
 	v.expect(v.run("referendum manifest show manifest"), "Voting page: https://vote.example.org/")
 	letters := "referendum letters print voters --address street --out letters --fingerprint '" + f.Manifest.Fingerprint() + "' --page "
 	v.expectFailure(letters+"https://vote.exampel.org/", "the manifest names the voting page https://vote.example.org/")

@@ -47,6 +47,7 @@ referendum manifest freeze plan.toml --entries entries --key chair.key` + rolls)
 	const newRolls = " --roll isle-2/roll --roll hamlet-2/roll"
 	v.fingerprint = exampleFingerprint.FindString(v.run(`referendum roll import residents.csv --office ISLE --out isle-2 >/dev/null
 referendum roll import residents.csv --office HAMLET --out hamlet-2 >/dev/null
+printf '\n[earlier.%s]\nrail = "repeated as rail"\n' $(sha256sum first | cut -c 1-8) >>plan.toml
 rm manifest chair.key.served && referendum manifest freeze plan.toml --entries entries --key chair.key --replaces first --without-orders LV` + newRolls))
 	v.expect(v.run(fmt.Sprintf("referendum init lv/run-2 --keys lv/keys --fingerprint '%s'", v.fingerprint)), "is replica LV/0")
 	// A town that was set up needs its keepers' word for that, which TestKeepersBearOutThatATownNeverRan gets.
