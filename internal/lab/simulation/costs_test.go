@@ -26,10 +26,10 @@ func TestWhatAVoterCosts(t *testing.T) {
 		keepers                  int
 		entries, syncs, messages float64 // the most for one voter
 	}{
-		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 12, 94},
-		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 3.4, 7.1},
+		{"village", 40, 2 * time.Minute, 10 * time.Minute, 1, 1, 12, 92},
+		{"town", 600, time.Minute, 10 * time.Minute, 1, 0.08, 2.6, 4.9},
 		{"village with six keepers, up to last call", 40, 2 * time.Minute, 153 * sec, 6, 1.5, 19.5, 244},
-		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.22, 4, 14.7},
+		{"town with six keepers, up to last call", 450, 45 * sec, 78 * sec, 6, 0.22, 3.2, 12.6},
 	} {
 		t.Run(each.name, func(t *testing.T) {
 			const from = 10 * sec

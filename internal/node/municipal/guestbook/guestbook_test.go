@@ -15,6 +15,7 @@ import (
 	"referendum/internal/node/municipal/ballotbox"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 	"referendum/protocol"
 	public "referendum/record"
 	"referendum/record/recordtest"
@@ -44,6 +45,7 @@ func (d *desk) Progress() (applied, last uint64)           { return d.applied, d
 func (d *desk) IsEarly(int, time.Time) bool                { return d.isEarly }
 func (d *desk) Shut() federation.Lanes                     { return d.shut }
 func (d *desk) Backdate(time.Duration)                     {}
+func (d *desk) UntilBeat() time.Duration                   { return timing.BriskBeat }
 func (d *desk) Recall()                                    {}
 func (d *desk) Propose(entry []byte) error                 { return d.ProposeUnhurried(entry) }
 
