@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,6 +79,37 @@ func TestACacheGivesEachReaderTheirLanguage(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Every waiting voter looks at one file, so the load on its server must not grow with the voters when that server is slow.
+func TestACacheLetsOneRequestThroughWhileItRenewsAFile(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	renewing, renewed := make(chan struct{}), make(chan struct{})
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) == 2 {
+			close(renewing)
+			<-renewed
+		}
+		w.Header().Set("Cache-Control", "max-age=1")
+	}))
+	defer origin.Close()
+	file := nginxtest.Cache(t, origin.URL) + "/turns"
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for ; asked.Load() < 2; time.Sleep(100 * time.Millisecond) {
+			fetch(file, nil)
+		}
+	})
+	<-renewing
+	for range 20 {
+		fetch(file, nil)
+	}
+	if asked.Load() != 2 {
+		t.Errorf("%d of 20 requests reached the server meanwhile", asked.Load()-2)
+	}
+	close(renewed)
+	reader.Wait()
 }
 
 func TestAFolderFollowsTheCount(t *testing.T) {

@@ -26,6 +26,11 @@ func TestAVoterWaitsForHerTurnInTheBrowser(t *testing.T) {
 		}
 		p := b.open(t, s.url)
 		p.await("a second look at the billboard", func() bool { return count("/turns") > 1 })
+		b.mu.Lock()
+		if b.uncached > 0 {
+			t.Errorf("%d requests went past the caches", b.uncached)
+		}
+		b.mu.Unlock()
 		p.signIn(s.Resident().Code())
 		p.voteNo()
 		p.says("calls voters in turn")

@@ -36,6 +36,7 @@ type browser struct {
 
 	mu         sync.Mutex
 	requests   []string // URLs, of WebSockets too
+	uncached   int      // requests that tell caches to ask the origin
 	complaints []string
 }
 
@@ -67,6 +68,9 @@ func (b *browser) record(event any) {
 	for name := range headers {
 		if strings.EqualFold(name, "cookie") || strings.EqualFold(name, "referer") {
 			b.complaints = append(b.complaints, fmt.Sprint("a request had the headers ", headers))
+		}
+		if strings.EqualFold(name, "cache-control") {
+			b.uncached++
 		}
 	}
 }

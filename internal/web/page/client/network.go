@@ -43,15 +43,16 @@ func (n network) Dial(ctx context.Context, to federation.ReplicaID, first []byte
 }
 
 func (n network) Fetch(ctx context.Context, from federation.ReplicaID, path string) (int, []byte, error) {
-	return fetch(ctx, n.url(from, path))
+	return fetch(ctx, n.url(from, path), "no-store")
 }
 
-// fetch follows no redirect, by which a server could send the voter anywhere.
-func fetch(ctx context.Context, url string) (int, []byte, error) {
+// fetch follows no redirect, by which a server could send the voter anywhere. It takes the browser's
+// name for how caches are used. With "no-store" the request also tells every cache on its way to ask the origin.
+func fetch(ctx context.Context, url, cache string) (int, []byte, error) {
 	abort := js.Global().Get("AbortController").New()
 	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
 	options := map[string]any{
-		"credentials": "omit", "referrerPolicy": "no-referrer", "cache": "no-store", "redirect": "error",
+		"credentials": "omit", "referrerPolicy": "no-referrer", "cache": cache, "redirect": "error",
 		"signal": abort.Get("signal"),
 	}
 	response, err := await(js.Global().Call("fetch", url, options))

@@ -16,7 +16,7 @@ func (c *client) watchRoom(address string) {
 		return
 	}
 	c.room = &voter.Room{Fetch: func(ctx context.Context) ([]byte, error) {
-		_, file, err := fetch(ctx, address) // a page that reports an error has no sheets
+		_, file, err := fetch(ctx, address, "default") // a page that reports an error has no sheets
 		return file, err
 	}}
 	go func() {
