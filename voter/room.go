@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,15 +17,18 @@ const (
 	CastLook = time.Second
 	// nearLook does for a voter who is to be called within ten seconds.
 	nearLook = 500 * time.Millisecond
+	// firstLook is the longest that a vote waits for a device's first look.
+	firstLook = 500 * time.Millisecond
 )
 
-// A Room is a device's view of the waiting room. Nothing ever waits for it: a voter goes by the last file that has come.
+// A Room is a device's view of the waiting room. A voter goes by the last file that has come, and waits only briefly for the first.
 type Room struct {
 	// Fetch gets the file, which is the same for all voters.
 	Fetch func(context.Context) ([]byte, error)
 
 	last  atomic.Pointer[roomFile]
 	asked atomic.Int64 // when the last look began, in Unix nanoseconds
+	ended atomic.Bool  // some look has, with or without a file
 }
 
 type roomFile struct {
@@ -39,6 +43,27 @@ func (r *Room) Look(ctx context.Context) {
 	defer cancel()
 	if content, err := r.Fetch(ctx); err == nil {
 		r.last.Store(&roomFile{content, time.Now()})
+	}
+	r.ended.Store(true)
+}
+
+// refresh begins a look, unless one has begun within some time.
+func (r *Room) refresh(ctx context.Context, every time.Duration) {
+	if now := time.Now().UnixNano(); time.Duration(now-r.asked.Load()).Abs() >= every {
+		r.asked.Store(now)
+		go r.Look(ctx)
+	}
+}
+
+// awaitFirstLook keeps a program that starts only when its voter casts from dialling a full office out of turn.
+func (r *Room) awaitFirstLook(ctx context.Context) {
+	const step = 5 * time.Millisecond
+	if r == nil || r.ended.Load() {
+		return
+	}
+	r.refresh(ctx, RoomLook)
+	for began := time.Now(); !r.ended.Load() && time.Since(began) < firstLook && ctx.Err() == nil; {
+		time.Sleep(step)
 	}
 }
 
@@ -61,9 +86,7 @@ func (d *driver) checkRoom(ctx context.Context, every time.Duration) (effects []
 	if file != d.read {
 		d.read, effects = file, d.session.Look(now, time.Since(file.came), file.content)
 	}
-	if time.Duration(time.Now().UnixNano()-room.asked.Load()).Abs() >= every {
-		go room.Look(ctx)
-	}
+	room.refresh(ctx, every)
 	return effects
 }
 
@@ -72,10 +95,11 @@ type place struct {
 	sheet protocol.Sheet
 	// zero is the office's time when the session's clock began, as the quickest sheet has shown. So a billboard that
 	// passes sheets on ever later does not make them look younger.
-	zero  time.Time
-	ahead time.Duration // how far the turns have yet to move before it is hers
-	told  time.Duration // when that was last reported
-	ends  time.Duration // when she heeds the room no more
+	zero   time.Time
+	ahead  time.Duration // how far the turns have yet to move before it is hers
+	told   time.Duration // when that was last reported
+	heeded bool          // the sheet holds somebody, and she goes by it
+	ends   time.Duration // when she heeds the room no more
 }
 
 // Look takes the file of the waiting room, which came some time ago. It may be called before Start.
@@ -99,7 +123,8 @@ func (s *Session) LookEvery() time.Duration {
 	if p := &s.place; p.ahead > 0 && p.ahead < 10*max(p.sheet.Pace, p.sheet.Usual) {
 		return nearLook
 	}
-	if !s.begun || s.now-s.started < RoomLook { // a sheet may be just on its way
+	// A sheet may be just on its way. One that has called her may be taken back, if the office cannot let her in.
+	if !s.begun || s.now-s.started < RoomLook || s.place.heeded && s.place.ahead == 0 && s.dialer.chosen == nil {
 		return CastLook
 	}
 	return RoomLook
@@ -118,12 +143,13 @@ func (s *Session) takePlace() {
 // awaitTurn holds the dialer until the voter's turn is called, and returns when to check again.
 func (s *Session) awaitTurn() time.Duration {
 	p, d := &s.place, &s.dialer
-	before := p.ahead
-	p.ahead = 0
+	before, age := p.ahead, p.zero.Add(s.now).Sub(p.sheet.At)
+	p.ahead, p.heeded = 0, false
 	// A sheet is over by either clock. Otherwise a billboard could hold voters with the sheets of an earlier rush.
 	if waited := s.now - s.started; s.now < p.ends && !s.unsure && s.config.Began.Add(waited).Sub(p.sheet.At) < p.sheet.Life {
 		now := p.zero.Add(s.now)
-		called := now.Add(protocol.TurnSpread - p.sheet.LagAt(now.Sub(p.sheet.At)))
+		called := now.Add(protocol.TurnSpread - p.sheet.LagAt(age))
+		p.heeded = p.sheet.LagAt(age) > 0
 		p.ahead = max(protocol.Turn(s.config.Key.Public(), now.Add(-waited)).Sub(called), 0)
 	}
 	d.held = p.ahead > 0
@@ -145,17 +171,20 @@ func (s *Session) awaitTurn() time.Duration {
 		p.told = s.now
 		s.out.report(Progress{Stage: AwaitingTurn, Wait: p.ahead})
 	}
-	return s.now + min(p.ahead/4+20*time.Millisecond, time.Second) // no pace is quicker than fourfold
+	quickest := max(p.sheet.Pace/time.Second+1, 4)
+	return s.now + min(p.ahead/quickest+20*time.Millisecond, time.Second)
 }
 
-// steer has the dialer begin at a replica that is up, and at the leader half as often as at each other.
+// steer has the dialer begin at a follower that is up. Every voter's answer and ballots cross the leader's link, so that
+// fills first. Only if fewer than two followers are up does the leader take voters too, half as many as a follower.
 func (d *dialer) steer(sheet *protocol.Sheet) {
 	if !d.office.Large || d.office.Doors > 0 {
 		return
 	}
-	for range 8 {
+	short := len(d.replicas)-bits.OnesCount(uint(sheet.Down)) <= 2
+	for range 16 {
 		d.next = int(d.random() % uint64(len(d.replicas)))
-		if replica := d.replicas[d.next].Replica; sheet.Down>>replica&1 == 0 && (replica != sheet.Leader || d.random()&1 == 0) {
+		if replica := d.replicas[d.next].Replica; sheet.Down>>replica&1 == 0 && (replica != sheet.Leader || short && d.random()&1 == 0) {
 			return
 		}
 	}

@@ -1,12 +1,18 @@
 package voter
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
+	"referendum/internal/base/pause"
 	"referendum/protocol"
 )
 
@@ -57,5 +63,71 @@ func TestVotersWhoLoseTheBillboardKeepTheirOrderAndComeApart(t *testing.T) {
 	}
 	if sheet.LagAt(sheet.Life) != 0 {
 		t.Error("somebody is left")
+	}
+}
+
+// roomFileOf returns a billboard's file with a sheet of the first office.
+func roomFileOf(f *federationtest.Federation, sheet protocol.Sheet) []byte {
+	signed := f.Signer(0, 0).Statement(protocol.PurposeSheet, sheet.Body())
+	signed.Signatures = append(signed.Signatures, f.Signer(0, 1).Statement(protocol.PurposeSheet, sheet.Body()).Signatures...)
+	return signed.Append(nil)
+}
+
+// silentOffice is a Transport whose dials are never answered. It notes when each began.
+type silentOffice struct {
+	mu    sync.Mutex
+	dials []time.Time
+}
+
+func (o *silentOffice) Dial(ctx context.Context, _ federation.ReplicaID, _ []byte) (Conn, error) {
+	o.mu.Lock()
+	o.dials = append(o.dials, time.Now())
+	o.mu.Unlock()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// dialsWithin has a voter cast in the present, on a billboard that takes some time to answer. It returns when she dialled.
+func dialsWithin(t *testing.T, span, answerTakes time.Duration, sheet protocol.Sheet) (after []time.Duration) {
+	t.Helper()
+	f := federationtest.New(federationtest.Flat(40))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(federationtest.Opens))
+		sheet.At = time.Now()
+		room := &Room{Fetch: func(ctx context.Context) ([]byte, error) { return roomFileOf(f, sheet), pause.For(ctx, answerTakes) }}
+		ctx, stop := context.WithTimeout(t.Context(), span)
+		defer stop()
+		office := new(silentOffice)
+		_, _ = Vote(ctx, Config{Manifest: f.Manifest, Key: f.Credentials[0][0].Key(), Choices: Choices{0: 0}, Room: room}, office, new(Memory), nil)
+		synctest.Wait()
+		for _, at := range office.dials {
+			after = append(after, at.Sub(sheet.At))
+		}
+	})
+	return after
+}
+
+func TestAVoteWaitsBrieflyForItsFirstLook(t *testing.T) {
+	holding := protocol.Sheet{Lag: time.Hour, Life: protocol.LongestLife}
+	if dials := dialsWithin(t, 10*time.Second, 300*time.Millisecond, holding); len(dials) > 0 {
+		t.Errorf("she dialled out of turn, after %v", dials)
+	}
+	if dials := dialsWithin(t, 10*time.Second, time.Hour, holding); len(dials) == 0 || dials[0] > firstLook {
+		t.Errorf("with a billboard that never answers, she dialled after %v", dials)
+	}
+}
+
+func TestNoVoterOfAFullCityBeginsAtItsLeaderWhileTwoFollowersAreUp(t *testing.T) {
+	for down, want := range map[int][3]bool{0: {true, false, true}, 1: {false, true, true}} {
+		d := dialer{replicas: []federation.ReplicaID{{Replica: 0}, {Replica: 1}, {Replica: 2}}, random: rand.New(rand.NewPCG(1, 2)).Uint64}
+		d.office.Large = true
+		var dialled [3]bool
+		for range 100 {
+			d.steer(&protocol.Sheet{Leader: 1, Down: down})
+			dialled[d.next] = true
+		}
+		if dialled != want {
+			t.Errorf("if the replicas %03b are down, voters begin at %v", down, dialled)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // maxRoomFile has room for a sheet of every office.
 const maxRoomFile = 1 << 20
 
-// Room returns the view of a vote's waiting room for [voter.Config]. It has begun its first look, which nothing waits for,
+// Room returns the view of a vote's waiting room for [voter.Config]. It has begun its first look, for which a vote waits up to half a second,
 // so a program should call it as early as it can. It returns nil unless all towns have the same room, since a look would show the voter's town.
 func Room(ctx context.Context, m *federation.Manifest) *voter.Room {
 	var addresses []string
