@@ -20,6 +20,8 @@ const (
 	TurnSpread = 10 * time.Second
 	// SheetFresh is how old a sheet can be while the billboard, the caches and the voter's line all work.
 	SheetFresh = 2 * time.Second
+	// LongestLife is that of a sheet while no closing time is near. No follower signs a longer one.
+	LongestLife = 2 * time.Minute
 
 	sheetVersion = 1
 )

@@ -11,7 +11,6 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
-	"referendum/internal/lab/known"
 	"referendum/protocol"
 )
 
@@ -91,7 +90,6 @@ func TestARoomServesAsManyAsTheGateWhereProcessorsAreTheLimit(t *testing.T) {
 
 // The links may show queues or losses for another cause, and then a room opens although the gate alone would do.
 func TestARoomThatOpensNeedlesslyServesAsManyAsTheGate(t *testing.T) {
-	known.Bug(t, "room-opens-slowly", `it took \S+, and the gate`)
 	expectTheGatesRate(t, false)
 }
 
@@ -108,7 +106,6 @@ func expectTheGatesRate(t *testing.T, wide bool) {
 
 // On full links each voter stays for as long as it takes to serve all who are in hand.
 func TestSeatsDoNotGrowWithTheStaysThatTheyCause(t *testing.T) {
-	known.Bug(t, "room-seats-keep-growing", `it has \d+ seats`)
 	c, start := Caller{Batch: 100}, federationtest.Opens
 	c.Inherit(protocol.Sheet{At: start, Lag: time.Hour, Life: time.Minute}, capacity, time.Second, start)
 	for since := Tick; since < 10*time.Minute; since += Tick {
@@ -201,17 +198,29 @@ func FuzzFindSheet(f *testing.F) {
 	})
 }
 
-func TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost(t *testing.T) {
-	const ticks = int(10 * time.Minute / Tick)
-	c, now, paused := Caller{Batch: 100}, federationtest.Opens, 0
-	for tick := range ticks {
+// Nobody gets past the doors. The leader calls only a few, but it never stops, since the strain may have another cause than its own crowd.
+func TestAFloodSlowsTheCallingAndNeverStopsIt(t *testing.T) {
+	c, now := Caller{Batch: 100}, federationtest.Opens
+	for tick := range int(10 * time.Minute / Tick) {
 		now = now.Add(Tick)
-		sheet, _ := c.Call(Sight{now, 150, tick%20 != 19, true}, func(time.Time) time.Duration { return time.Minute })
+		strained := tick%20 != 19
+		sheet, _ := c.Call(Sight{now, 150, strained, true}, func(time.Time) time.Duration { return time.Minute })
 		if c.Published(sheet.At); sheet.Pace == 0 {
-			paused++
+			t.Fatalf("it paused at tick %d", tick)
+		}
+		if strained && c.coming > float64(c.Batch) {
+			t.Fatalf("at tick %d it calls %.0f voters a second", tick, c.coming)
 		}
 	}
-	if paused == 0 || paused > ticks/3+int(longestPause/Tick) {
-		t.Errorf("it paused in %d of %d ticks", paused, ticks)
+}
+
+func TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet(t *testing.T) {
+	f, now := federationtest.New(federationtest.Flat(40)), federationtest.Opens
+	for age, want := range map[time.Duration]bool{time.Minute: true, protocol.LongestLife: false} {
+		billboard := &Billboard{Manifest: f.Manifest}
+		billboard.Pin(signedBy(f, protocol.Sheet{At: now, Lag: time.Minute, Life: protocol.LongestLife}, 0, 0, 1).Append(nil), now)
+		if shown := len(billboard.File(now.Add(age))) > 0; shown != want {
+			t.Errorf("after %v the sheet is shown: %t", age, shown)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 // one replica can make a sheet, and none has to leave by the leader's link, which is the first to fill.
 
 // A Call is what a leader tells its doors at each tick while its office is full.
+// One whose sheet has no signature tells the leader's own door that the billboard has taken that sheet.
 type Call struct {
 	Seats, Rate int                  // for all the office's called voters, and how many come in a second; zero while no sheet is getting out
 	Quickest    time.Duration        // the stay of a batch
@@ -34,16 +35,18 @@ func (d *Door) takeCall(body []byte) {
 	if err != nil || r.Done() != nil || room == nil {
 		return
 	}
+	if len(c.Sheet.Signatures) == 0 {
+		d.posted = posted{sheet, c}
+		return
+	}
 	room.Expect(c.Seats, c.Rate)
-	if d.added || d.Clock().Sub(sheet.At).Abs() > timing.MostSilence {
+	// A sheet that lived longer would let a leader that lies hold voters long after it has been switched off.
+	if d.added || d.Clock().Sub(sheet.At).Abs() > timing.MostSilence || sheet.Life > protocol.LongestLife {
 		return
 	}
 	if self.Replica != d.leader {
 		c.Sheet.Signatures = append(c.Sheet.Signatures, d.Signer.Statement(protocol.PurposeSheet, c.Sheet.Body).Signatures...)
 	} else if protocol.Confirmers(d.office()) > 1 {
-		if c.Rate > 0 { // its followers are getting the sheets out, and it may be elected again
-			d.posted = posted{sheet, c}
-		}
 		return
 	}
 	term := d.term
@@ -57,7 +60,7 @@ func (d *Door) takeCall(body []byte) {
 	})
 }
 
-// posted is the last sheet that the billboard has taken from a door, or that its own replica has issued as leader.
+// posted is the last sheet that the billboard has taken from a door, or from its followers while its own replica led.
 type posted struct {
 	sheet protocol.Sheet
 	call  Call

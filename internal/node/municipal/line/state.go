@@ -47,13 +47,15 @@ func (l *Line) become(v *voter, next state) {
 	if v.state.isPresent() {
 		delete(l.present, v.index)
 		if v.state == seated && next == following || v.state == handedIn {
-			l.turns.Served(l.Host.Now() - v.joined)
+			l.turns.Served(l.Host.Now() - v.placed)
 		}
 	}
 	if next == gone && v.state != gone {
 		l.release(v)
 	}
-	v.state = next
+	if v.state = next; next == seated || next == asked {
+		v.placed = l.Host.Now()
+	}
 	if next.isPresent() {
 		insist(l.present[v.index] == nil, "a credential has one join that is present")
 		l.present[v.index], l.callerOf(v).last = v, v

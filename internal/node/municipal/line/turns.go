@@ -3,6 +3,7 @@ package line
 import (
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/room"
 	"referendum/internal/shutting"
@@ -12,12 +13,8 @@ import (
 
 // This file is the leader's part in the waiting room. Package room has the rule by which it calls.
 
-const (
-	// filling is how long before its first sheet an office is taken to have been full.
-	filling = 5 * time.Second
-	// longestLife is that of a sheet while no closing time is near.
-	longestLife = 2 * time.Minute
-)
+// filling is how long before its first sheet an office is taken to have been full.
+const filling = 5 * time.Second
 
 type turns struct {
 	room.Caller
@@ -51,7 +48,7 @@ func (l *Line) publish(sheet protocol.Sheet) {
 	sheet.Leader, sheet.Down = l.Signer.ID().Replica, l.doors.down&(1<<len(l.office.Replicas)-1)
 	call := door.Call{Quickest: t.Quickest(), Sheet: l.Signer.Statement(protocol.PurposeSheet, sheet.Body())}
 	if t.IsCalling() {
-		call.Seats, call.Rate = int(t.Seats()), int(t.Rate())
+		call.Seats, call.Rate = int(t.Places()), int(t.Rate())
 	}
 	l.tellDoors(door.Note{Kind: door.Calling, Body: call.Encode()})
 }
@@ -60,7 +57,7 @@ func (l *Line) publish(sheet protocol.Sheet) {
 // holds meets a closed office. To hold one is an interruption, and the sheet keeps her away no longer than she would pause
 // if she had been turned away. So the usual way back covers her, even if this is the last sheet that she gets.
 func (l *Line) promiseLife(called time.Time) time.Duration {
-	life, far, now := l.breadth.Pause(timing.MostBackOff), longestLife, l.now()
+	life, far, now := l.breadth.Pause(timing.MostBackOff), protocol.LongestLife, l.now()
 	for lane := range l.taking().All() {
 		far = min(far, l.Box.Closes(lane).Sub(now)-timing.LongWait)
 		if called.Before(earliest(l.lastCall(lane), now).Add(protocol.TurnSpread)) {
@@ -72,22 +69,23 @@ func (l *Line) promiseLife(called time.Time) time.Duration {
 	return max(life, far)
 }
 
-// takePosted takes a door's word that the billboard has a sheet.
+// takePosted takes a door's word that the billboard has a sheet. Its own door posts none, and is told too, since this replica may be elected again.
 func (l *Line) takePosted(body []byte) {
-	if sheet, err := protocol.ParseSheet(body); err == nil {
-		l.turns.Published(sheet.At)
+	if sheet, err := protocol.ParseSheet(body); err == nil && l.turns.Published(sheet.At) {
+		call := door.Call{Rate: int(l.turns.Rate()), Quickest: l.turns.Quickest(), Sheet: federation.Statement{Body: body}}
+		l.Outbox.Add(l.Signer.ID().Replica, door.Note{Kind: door.Calling, Body: call.Encode()})
 	}
 }
 
 // isOutOfTurn reports whether a voter has come before she was called. One who may have been in a run is never sent back.
 func (l *Line) isOutOfTurn(v *voter) bool {
 	began := earliest(v.ticketed, v.began)
-	return !v.unsure && l.seen.Bit(v.index) == 0 && l.hasRegathered() && !l.turns.Admit(began, protocol.Turn(v.request.Credential, began))
+	return l.Host.Room() != nil && !v.unsure && l.seen.Bit(v.index) == 0 && l.hasRegathered() && !l.turns.Admit(began, protocol.Turn(v.request.Credential, began))
 }
 
-// seatsAreTaken reports whether the runs under way have as many voters as the office's links are known to carry.
+// seatsAreTaken reports whether the runs under way have as many voters as a full office has seats.
 func (l *Line) seatsAreTaken() bool {
-	if !l.turns.Holds() || !l.turns.IsNarrow() {
+	if !l.turns.Holds() {
 		return false
 	}
 	seated := 0
