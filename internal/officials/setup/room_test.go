@@ -32,3 +32,11 @@ func TestAPlanWithAShortLastCallHasNoWaitingRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitingRoomLiesBesideThePageHoweverThatIsNamed(t *testing.T) {
+	for _, ending := range []string{"", "/", "/index.html", "/?lang=it", "/index.html?lang=it", "/#start"} {
+		if got := waitingRoomAt("https://vote.example.org/2031" + ending); got != "https://vote.example.org/2031/turns" {
+			t.Errorf("a page that ends in %q has its room at %s", ending, got)
+		}
+	}
+}
