@@ -238,3 +238,4 @@ A model that had not written the pace found both. It also read three of the repl
 | `letters.TestALetterIsWhollyInItsLanguage` | It expected `paper_closes` on the letter | The same words, of `paper_deadline` | Not yet |
 | `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Not yet |
 | `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Not yet |
+| `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Not yet |
