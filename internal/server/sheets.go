@@ -14,11 +14,17 @@ import (
 	"referendum/protocol"
 )
 
+// mostPosts is how many sheets may be on their way to the billboard at once. Each needs a connection of its own,
+// so a slow line or billboard would otherwise get a new handshake for every sheet.
+const mostPosts = 2
+
 // A waitingRoom is the [host.Room] of a real process.
 type waitingRoom struct {
 	turns   *turns
+	aside   func(work, done func())
 	address string
 	client  *http.Client
+	posts   int  // under way
 	failing bool // the last post did
 }
 
@@ -27,7 +33,7 @@ func newWaitingRoom(t *turns, dial transport.DialFunc) host.Room {
 	if address == "" {
 		return nil
 	}
-	return &waitingRoom{turns: t, address: address, client: &http.Client{
+	return &waitingRoom{turns: t, aside: t.runAside, address: address, client: &http.Client{
 		Timeout: protocol.SheetFresh,
 		Transport: &http.Transport{
 			DialContext: dial.DialContext, ForceAttemptHTTP2: true,
@@ -53,9 +59,13 @@ func (w *waitingRoom) Expect(seats, rate int) {
 }
 
 func (w *waitingRoom) Post(sheet []byte, posted func()) {
+	if w.posts >= mostPosts {
+		return // a newer one follows at the next tick
+	}
+	w.posts++
 	var err error
-	w.turns.runAside(func() { err = w.post(sheet) }, func() {
-		if err == nil {
+	w.aside(func() { err = w.post(sheet) }, func() {
+		if w.posts--; err == nil {
 			posted()
 		} else if !w.failing {
 			w.turns.log.Warn("the office is full, and cannot post to its waiting room, so it serves fewer voters than it could", "cause", err)
@@ -69,6 +79,8 @@ func (w *waitingRoom) post(sheet []byte) error {
 	if err != nil {
 		return err
 	}
+	// A sheet may be posted twice. This tells the client so, and it then tries again if the server has just closed an idle connection.
+	request.Header["Idempotency-Key"] = nil
 	answer, err := w.client.Do(request)
 	if err != nil {
 		return err
