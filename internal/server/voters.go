@@ -41,6 +41,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	defer s.admission.Left(socket, c)
 	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
 	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
+	socket.OfferTo(&t.farewells)
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
 	for {
 		v.waiting <- struct{}{}
@@ -52,6 +53,8 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 		}
 	}
 }
+
+func (t *turns) RingBack() (rung int, answered func() int) { return t.farewells.RingBack() }
 
 // A visit is a voter's connection, from its join on.
 type visit struct {

@@ -54,6 +54,7 @@ type WebSocket struct {
 	source io.Reader
 	unread []byte // a frame that came with the request
 	pings  int
+	keeper *Farewells // may be nil
 	head   [ws.MaxHeaderSize]byte
 
 	mu     sync.Mutex
@@ -150,6 +151,9 @@ func (w *WebSocket) control(header ws.Header) error {
 		if w.ending = host.Goodbye; w.isDoors() {
 			if w.isOverdue() { // before the answer is sent
 				w.ending = host.Unreachable
+			} else if w.keeper != nil && w.Served() && w.keeper.keep(w.wire) {
+				w.fallSilent() // a device that has closed its end would answer any more bytes with a reset
+				return io.EOF
 			}
 			holdForClose(w.wire)
 		}
@@ -165,6 +169,16 @@ func (w *WebSocket) control(header ws.Header) error {
 		return w.Flush()
 	}
 	return nil
+}
+
+// OfferTo lets f keep the connection, if its voter leaves with a receipt. It is for the goroutine that calls Receive.
+func (w *WebSocket) OfferTo(f *Farewells) { w.keeper = f }
+
+// fallSilent drops what is queued, and has nothing more sent.
+func (w *WebSocket) fallSilent() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.queued, w.ended = w.queued[:0], true
 }
 
 // Queue adds a frame to those that the next Flush sends. It copies nothing, so it is

@@ -183,6 +183,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A voter could miss an office that came back 5 s before its hard stop](last-dials-were-too-far-apart.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
+- [A last voter who lost her signal marked the seal, or held every total](last-dropout-passed-for-an-outage.md)
 - [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
@@ -403,6 +404,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [A ruling on one envelope showed its choice](ruling-showed-an-envelope.md)
 - [Scattered amendments made archives fail the audit](scattered-amendments.md)
+- [A town that came back after its hard stop left that outage off its seal](seal-omitted-its-outage.md)
 - [The backup that the guide advises could not be served](sealed-backup-cannot-serve.md)
 - [A restored town said that a paper voter had not voted](sealed-office-answers-from-old-disks.md)
 - [A sealed town that could save nothing said that it was well](sealed-office-hides-its-stall.md)

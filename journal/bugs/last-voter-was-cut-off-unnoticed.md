@@ -29,4 +29,4 @@ On real processes a last voter who loses her signal just as she lodges is now no
 
 **A lost goodbye costs more now.** Another model that had not written the change found this on real processes. A town has twenty arrivals in ten seconds, and then a last voter who gets her receipt, but whose own packets stop before she can acknowledge it. Nobody else comes. The town waits until its hard stop, and its seal says `cut-short`. 0.11.0 closed on time with no mark, because its door hung up on her first.
 
-The office gets the same bytes from her as from the last voter of the second town above, whose receipt was lost and behind whom ten waited. So it waits for both or for neither. We chose the wait, since the other choice loses votes. A mark without the wait would own up to those ten and still refuse them. This is a case of the known issue *lost-goodbyes-pass-for-a-blackout*, and it stays open. The simulator showed no change in the table, since it had always noticed such a voter.
+The office gets the same bytes from her as from the last voter of the second town above, whose receipt was lost and behind whom ten waited. So it waits for both or for neither. We chose the wait, since the other choice loses votes. A mark without the wait would own up to those ten and still refuse them. This is a case of the known issue *lost-goodbyes-pass-for-a-blackout*, and [new evidence](../ringing-back.md) has since mended it. The simulator showed no change in the table, since it had always noticed such a voter.

@@ -8,5 +8,6 @@ Models that had not written the code made these. They are a record, and CI does 
 | [open.patch](open.patch) | What that harness needs for today's program: it reads manifest 7, and a plurality names its blank options |
 | [fixed.patch](fixed.patch) | What the scripts of the bugs of 0.9.0 and 0.10.0 need: [the orders that an office now waits for](../two-copies-at-every-size.md#older-scripts-that-now-need-an-order) |
 | [firewall-on-a-quiet-moment.py](firewall-on-a-quiet-moment.py) | An outage that [leaves no evidence](../tickets.md) |
+| [last-voter-loses-her-signal.py](last-voter-loses-her-signal.py) | A calm evening that [passed for an outage](../ringing-back.md). The model that fixed that bug wrote this one |
 
 Set `OPEN` to a patched copy of the harness, `SOURCE` to a checkout, and `OLD` to the program of 0.11.0. Then `repro.sh BINARY` exits with 1 if the bug shows, with 0 if it does not, and with 2 if it could not set up. `CONTROL=1` leaves the trigger out.

@@ -11,12 +11,16 @@ import (
 
 	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
 	"referendum/internal/shutting"
 	"referendum/record"
 	"referendum/voter"
 )
 
-const defaultLastCall, defaultOvertime, defaultPatience = 12 * time.Minute, 10 * time.Minute, 3500 * time.Millisecond
+const defaultLastCall, defaultOvertime, defaultPatience = 12 * time.Minute, 10 * time.Minute, 10 * time.Second
+
+// shortPatience leaves few voters in line for an outage to cut off. It was the default of 0.11.0.
+const shortPatience = 3500 * time.Millisecond
 
 // expectDown wants a seal to list nothing after the start of the vote but an outage of its own, with both ends true within some time.
 func expectDown(t *testing.T, s *simulation.Simulation, within time.Duration, o outage) {
@@ -41,15 +45,24 @@ func closeVillageByDefault(t *testing.T, seed uint64) {
 	randomClose(t, seed, x)
 }
 
-// These are the faults of TestRandomClose. The default patience leaves few voters in line for an outage to cut off.
+// These are the faults of TestRandomClose.
 func TestRandomCloseWithDefaultTimes(t *testing.T) {
 	t.Parallel()
-	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
+	withEachPatience(t, func(t *testing.T, seed uint64, patience time.Duration) {
 		x := drawSetting(seed, false)
-		x.LastCall, x.Overtime, x.Patience, x.Extension, x.Stay = defaultLastCall, defaultOvertime, defaultPatience, 0, seed%2 == 0
+		x.LastCall, x.Overtime, x.Patience, x.Extension, x.Stay = defaultLastCall, defaultOvertime, patience, 0, seed%2 == 0
 		x.Unexcused = true
 		randomClose(t, seed, x)
 	})
+}
+
+// withEachPatience plays each seed of the closes with the default patience, and with a short one.
+func withEachPatience(t *testing.T, play func(t *testing.T, seed uint64, patience time.Duration)) {
+	for _, patience := range []time.Duration{defaultPatience, shortPatience} {
+		t.Run(patience.String(), func(t *testing.T) {
+			closeSeeds.Each(t, func(t *testing.T, seed uint64) { play(t, seed, patience) })
+		})
+	}
 }
 
 // It is TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop with more time after last call. The office
@@ -145,4 +158,21 @@ func TestLongOutages(t *testing.T) {
 			t.Error("the office has not made up its own outage")
 		}
 	})
+}
+
+// The doors' reports reach the new leader only a slow round trip after its election, and that is after the hard stop.
+func TestASealListsAnOutagePastTheHardStopHoweverSlowTheLinks(t *testing.T) {
+	t.Parallel()
+	s := townWithShortOvertime(t)
+	s.FillPool(leaf, 0, sec)
+	down := outage{from: townLastCall - 6*sec, to: townCloses + shortOvertime + 3*sec}
+	failOffice(s, "kill", down.from, down.to)
+	s.Pass(down.to - sec)
+	s.Weather.Message = world.Delay{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond}
+	finishVote(t, s)
+	if list := s.Seal(leaf, 0).Evening.Since(federationtest.Opens); !slices.ContainsFunc(list, func(i shutting.Interruption) bool {
+		return i.Cause == shutting.Down && i.From <= down.from+2*sec && i.To >= down.to
+	}) {
+		t.Errorf("after the outage %v the seal lists %v", down, list)
+	}
 }

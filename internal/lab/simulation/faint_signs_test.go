@@ -270,14 +270,14 @@ func TestAFailoverKeepsAFaintSignFromBeforeTheEvening(t *testing.T) {
 	}
 }
 
-// Five come each second, and the default patience has each lodge at once. So the outage cuts off only one, and it outlasts the closing time.
+// Five come each second, and a short patience has each lodge at once. So the outage cuts off only one, and it outlasts the closing time.
 func TestABusyTownThatStopsDeadWaitsForItsVoters(t *testing.T) {
 	t.Parallel()
 	for _, failsOver := range []bool{false, true} {
 		t.Run(fmt.Sprint(failsOver), func(t *testing.T) {
 			t.Parallel()
 			mixing := townMixing
-			mixing.LastCall, mixing.Patience = defaultLastCall, defaultPatience
+			mixing.LastCall, mixing.Patience = defaultLastCall, shortPatience
 			s := townMixedBy(t, 1, 400, mixing, hours{0, defaultCloses})
 			s.FillPool(leaf, 0, sec)
 			for at := 3 * sec; at < townLastCall; at += sec / 5 {
@@ -297,34 +297,11 @@ func TestABusyTownThatStopsDeadWaitsForItsVoters(t *testing.T) {
 }
 
 var (
-	ordinaryEvenings = flag.Bool("ordinary-evenings", false, "play TestOrdinaryEvenings and TestCalmRushes")
+	ordinaryEvenings = flag.Bool("ordinary-evenings", false, "play TestCalmRushes")
 	lostDials        = flag.Float64("lost-dials", 0, "the share of visits in TestCalmRushes whose first dial goes unanswered")
 )
 
-// TestOrdinaryEvenings is the measurement of journal/faint-signs.md. Voters come until last call, and nobody after it. The
-// packets of one in fifty stop for good while she votes, and nothing else goes wrong. It logs whether the seal has a mark.
-func TestOrdinaryEvenings(t *testing.T) {
-	if !*ordinaryEvenings {
-		t.Skip("it needs -ordinary-evenings")
-	}
-	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
-		mixing := townMixing
-		mixing.LastCall, mixing.Overtime, mixing.Patience = 2*time.Minute, 30*sec, defaultPatience
-		s := townMixedBy(t, seed, 400, mixing, hours{0, townLastCall + mixing.LastCall})
-		s.FillPool(leaf, 0, sec)
-		perSecond := []int{1, 5}[seed%2]
-		for _, v := range addHonest(s, 10*perSecond, townLastCall-10*sec, townLastCall) {
-			if s.Chance(0.02) {
-				s.After(v.Arrives+s.Between(3*v.RoundTrip/2, 3*v.RoundTrip), func() { s.CutVoter(v.Number) })
-			}
-		}
-		s.Pass(townLastCall + mixing.LastCall + mixing.Overtime + 3*sec)
-		seal := s.Seal(leaf, 0)
-		t.Logf("EVENING seed=%d per-second=%d marked=%t late=%v %v", seed, perSecond, seal.IsMarked(), closedAfter(s, townLastCall+mixing.LastCall), seal.Evening.Since(federationtest.Opens))
-	})
-}
-
-// TestCalmRushes is a measurement of journal/faint-signs.md too. Its voters are those of scenarios/rush.json, with 8 s after last call.
+// TestCalmRushes is a measurement of journal/faint-signs.md. Its voters are those of scenarios/rush.json, with 8 s after last call.
 func TestCalmRushes(t *testing.T) {
 	if !*ordinaryEvenings {
 		t.Skip("it needs -ordinary-evenings")
@@ -338,7 +315,7 @@ func TestCalmRushes(t *testing.T) {
 // calmRush plays the last 15 s before last call, at one of several rates. One voter in fifty drops out, and comes back.
 func calmRush(t *testing.T, seed uint64) (s *simulation.Simulation, comers int) {
 	mixing := townMixing
-	mixing.Overtime, mixing.Patience = 30*sec, defaultPatience
+	mixing.Overtime, mixing.Patience = 30*sec, shortPatience
 	s, comers = townMixedBy(t, seed, 400, mixing, hours{0, townCloses}), []int{5, 15, 45, 150}[seed%4]
 	s.FillPool(leaf, 0, sec)
 	for _, v := range addHonest(s, comers, townLastCall-15*sec, townLastCall) {

@@ -9,6 +9,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/host"
 	"referendum/internal/timing"
+	"referendum/protocol"
 )
 
 // A Server is a Program that takes voters' connections.
@@ -54,7 +55,7 @@ type Link struct {
 
 	up, down                   time.Duration // when the last frame each way arrives
 	clientClosed, serverClosed bool
-	dead                       bool
+	dead, served               bool
 	ending                     host.Ending
 }
 
@@ -203,6 +204,10 @@ func (l *Link) toClient(fn func()) {
 func (l *Link) closeServer() {
 	l.serverTurn(Disconnected, nil, func(s Server) {
 		l.serverClosed = true
+		if p := l.process; l.ending == host.Goodbye && l.served && !l.dead && p.farewells.Wants(p.Now()) {
+			p.farewells.Keep(l, p.Now())
+			p.farewells.Shed(p.Now())
+		}
 		s.Disconnected(l.conn, l.ending)
 	})
 }
@@ -230,12 +235,38 @@ func (l *Link) emit(kind EventKind, body []byte) {
 func (p *process) Reply(conn host.Conn, frame []byte) {
 	if l := p.links[conn-1]; !l.serverClosed {
 		l.emit(FrameOut, frame)
+		if kind, _ := protocol.Split(frame); kind == protocol.KindReceipts || kind == protocol.KindLodged {
+			l.served = true
+		}
 		l.toClient(func() { l.client.Frame(bytes.Clone(frame)) })
 	}
 }
 
 func (p *process) Arriving(by time.Duration) bool {
 	return slices.ContainsFunc(p.links, func(l *Link) bool { return l.arriving && !l.serverClosed && l.accepted <= by })
+}
+
+// RingBack repeats its packet as TCP does, at gaps that double. A device forgets a connection a minute after it has left.
+func (p *process) RingBack() (rung int, answered func() int) {
+	m, w, count := p.machine, p.machine.world, 0
+	var ring func(l *Link, gap time.Duration)
+	ring = func(l *Link, gap time.Duration) {
+		w.After(l.client.RoundTrip, func() {
+			switch {
+			case w.now-l.up >= time.Minute:
+			case w.isCut(l.client.Address) || m.dark || m.isolated > 0:
+				w.After(gap, func() { ring(l, 2*gap) })
+			default:
+				count++
+			}
+		})
+	}
+	p.farewells.Shed(p.Now())
+	links := p.farewells.Take()
+	for _, l := range links {
+		ring(l, timing.Tick)
+	}
+	return len(links), func() int { return count }
 }
 
 func (p *process) Hangup(conn host.Conn) {

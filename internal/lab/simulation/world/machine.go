@@ -154,9 +154,10 @@ type process struct {
 	troubled   time.Duration // when it started, or last resumed
 	turnedAway time.Duration // when its overload last cost a voter a dial
 
-	linked  []*process                        // those it has exchanged messages with
-	callers map[federation.ReplicaID]*process // the last to send it a message, for each replica
-	links   []*Link                           // voters' connections: number n at n-1
+	linked    []*process                        // those it has exchanged messages with
+	callers   map[federation.ReplicaID]*process // the last to send it a message, for each replica
+	farewells host.Farewells[*Link]
+	links     []*Link // voters' connections: number n at n-1
 }
 
 func (p *process) alive() bool { return p.machine.process == p }

@@ -12,11 +12,12 @@ import (
 
 // A hush is the time since a voter was last heard. It has the weight of each who has gone missing in it, by place on the roll.
 type hush struct {
-	since  time.Duration // when that voter sent her frame, on the host's clock
-	from   time.Duration // when an outage that explains it may have begun
-	missed map[int]int
-	weight int
-	cutOff bool // it is too sudden to be a mere report
+	since     time.Duration // when that voter sent her frame, on the host's clock
+	from      time.Duration // when an outage that explains it may have begun
+	missed    map[int]int
+	weight    int
+	ofStopped int  // the part of that which is owed to stopped packets
+	cutOff    bool // it is too sudden to be a mere report
 }
 
 // A hush of this weight is an interruption. One voter who hangs up or falls silent weighs half of it, since calm evenings
@@ -25,13 +26,13 @@ const suspectHush = 2
 
 // suspect enters a faint sign that has lasted from some time until now. It is an interruption like any other if the closing time is so long
 // after last call that no report can keep a calm office open. With shorter times a false one would delay every total, so it can only have the seal marked.
-func (l *Line) suspect(cause shutting.Cause, from time.Duration) {
+func (l *Line) suspect(by sign, cause shutting.Cause, from time.Duration) {
 	e, now := &l.evening, l.Host.Now()
 	if !e.rule.Lenient && e.rule.Closes >= timing.Doubt {
-		l.interrupt(cause, from)
+		l.interrupt(by, cause, from)
 		return
 	}
-	l.enterIn(&e.faint, shutting.Interruption{Cause: shutting.Reported, From: min(from, now), To: now})
+	l.enterIn(&e.faint, by, shutting.Interruption{Cause: shutting.Reported, From: min(from, now), To: now})
 }
 
 // missInHush notes a voter who has gone missing by some time, unless another has got through since.
@@ -53,8 +54,14 @@ func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 		h.missed = map[int]int{}
 	}
 	h.weight, h.missed[index], l.stale = h.weight+weight-h.missed[index], weight, true
-	h.cutOff = h.cutOff || how == stopped && l.stoppedDead()
+	if how == stopped {
+		h.ofStopped, h.cutOff = h.ofStopped+weight, h.cutOff || l.stoppedDead()
+		l.noteStopped()
+	}
 }
+
+// forgetStopped takes the news that packets get through.
+func (h *hush) forgetStopped() { h.weight, h.ofStopped, h.cutOff = h.weight-h.ofStopped, 0, false }
 
 // rush is the span in which a floor of arrivals make an office busy.
 const rush = 10 * time.Second
@@ -84,9 +91,11 @@ func (l *Line) noteHush() {
 	switch h := &l.blackout.hush; {
 	case h.weight < suspectHush || l.Host.Now()-h.from < shutOut:
 	case h.cutOff:
-		l.suspect(shutting.CutOff, h.from)
+		l.suspect("a rush ended with stopped packets", shutting.CutOff, h.from)
+	case h.ofStopped > 0:
+		l.suspect("a last voter's packets stopped", shutting.Reported, h.from)
 	default:
-		l.suspect(shutting.Reported, h.from)
+		l.suspect("the last voters went missing", shutting.Reported, h.from)
 	}
 }
 

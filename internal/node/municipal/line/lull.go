@@ -101,14 +101,14 @@ func (l *Line) noteAskingAgain(v *voter) {
 }
 
 // judgeLull takes it for an outage if more say so than have outlived it. After the closing time, it takes as many as show any other outage.
-func (l *Line) judgeLull(by *witnesses, enter func(shutting.Cause, time.Duration)) {
+func (l *Line) judgeLull(by *witnesses, enter func(sign, shutting.Cause, time.Duration)) {
 	b, open := &l.blackout, l.office.Lanes()&^l.Box.Closed()
 	if by.count > max(b.against, fewestMissed)+tooManyToFeign {
 		return // with so many back the outage is over, and those behind them are only on their way back
 	}
 	if isOverdue := open&^l.hours.overdue == 0; by.count > max(b.against, 0) && (!isOverdue || by.count >= fewestMissed) {
 		// Dials that were made just before it have died in it. Nobody knows how much of a longer lull was an outage.
-		enter(shutting.Reported, max(b.lull.From-timing.Stagger, l.steadyOf(l.watchedFrom(open))))
+		enter("voters tell of a lull", shutting.Reported, max(b.lull.From-timing.Stagger, l.steadyOf(l.watchedFrom(open))))
 	}
 }
 

@@ -35,9 +35,9 @@ func (l *Line) noteStraggler(v *voter) {
 	ahead := l.inTime(v) & l.hours.called &^ l.hours.overdue
 	switch s.count++; {
 	case s.count >= tooManyToFeign:
-		l.interrupt(shutting.CutOff, s.keptOut.From)
+		l.interrupt("stragglers tell of a wait", shutting.CutOff, s.keptOut.From)
 	case ahead != 0 && l.hadOutageSince(l.firstLastCall(l.inTime(v))):
-		l.interrupt(shutting.Reported, s.keptOut.From)
+		l.interrupt("stragglers tell of a wait", shutting.Reported, s.keptOut.From)
 	}
 }
 

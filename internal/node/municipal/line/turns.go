@@ -61,7 +61,7 @@ func (l *Line) promiseLife(called time.Time) time.Duration {
 	for lane := range l.taking().All() {
 		far = min(far, l.Box.Closes(lane).Sub(now)-timing.LongWait)
 		if called.Before(earliest(l.lastCall(lane), now).Add(protocol.TurnSpread)) {
-			l.interrupt(shutting.Full, l.Host.Now()-filling)
+			l.interrupt("the waiting room holds a punctual voter", shutting.Full, l.Host.Now()-filling)
 			full := l.evening.list.Last(l.breadth, shutting.Full)
 			life = l.breadth.Pause(full.To - full.From)
 		}

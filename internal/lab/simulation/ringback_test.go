@@ -1,0 +1,109 @@
+package simulation_test
+
+// This file has evenings that end with voters whose packets stop. Those who had finished before them are rung back.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"referendum/federation/federationtest"
+	"referendum/internal/lab/simulation"
+	"referendum/internal/lab/simulation/world"
+	"referendum/protocol"
+)
+
+// townByDefault has the last call and the overtime that a plan gives by default, and a full pool.
+func townByDefault(t *testing.T, seed uint64, patience time.Duration) *simulation.Simulation {
+	mixing := townMixing
+	mixing.LastCall, mixing.Overtime, mixing.Patience = defaultLastCall, defaultOvertime, patience
+	s := townMixedBy(t, seed, 400, mixing, hours{0, defaultCloses})
+	s.FillPool(leaf, 0, sec)
+	return s
+}
+
+// loseGoodbyes has the packets of some voters stop for good as their receipts are sent.
+func loseGoodbyes(s *simulation.Simulation, voters ...*simulation.Voter) {
+	s.Tap(func(e world.Event) {
+		for _, v := range voters {
+			if e.Address == v.Number && (framed(world.FrameOut, protocol.KindLodged)(e) || framed(world.FrameOut, protocol.KindReceipts)(e)) {
+				s.After(time.Millisecond, func() { s.CutVoter(v.Number) })
+			}
+		}
+	})
+}
+
+func expectCleanAndOnTime(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	s.Pass(defaultCloses + 3*sec - s.Now())
+	if seal := s.Seal(leaf, 0); seal == nil {
+		t.Fatal("the office is still open")
+	} else if seal.IsMarked() {
+		t.Errorf("the seal has a mark, and lists %v", seal.Evening.Since(federationtest.Opens))
+	}
+}
+
+// This is the worst calm evening: voters come until last call, and nobody after it. The packets of
+// one in fifty stop for good while she votes, and those of as many once they have their receipts.
+func TestOrdinaryEvenings(t *testing.T) {
+	t.Parallel()
+	withEachPatience(t, func(t *testing.T, seed uint64, patience time.Duration) {
+		s, perSecond := townByDefault(t, seed, patience), []int{1, 5}[seed%2]
+		voters := addHonest(s, 10*perSecond, townLastCall-10*sec, townLastCall)
+		for _, v := range voters {
+			if s.Chance(0.02) {
+				s.After(v.Arrives+s.Between(3*v.RoundTrip/2, 3*v.RoundTrip), func() { s.CutVoter(v.Number) })
+			}
+		}
+		var unlucky []*simulation.Voter
+		for _, v := range voters {
+			if s.Chance(0.02) {
+				unlucky = append(unlucky, v)
+			}
+		}
+		loseGoodbyes(s, unlucky...)
+		expectCleanAndOnTime(t, s)
+	})
+}
+
+// rushEndingWith returns a town whose rush ends before last call, and the voters who come last.
+func rushEndingWith(t *testing.T, last int) (*simulation.Simulation, []*simulation.Voter) {
+	s := townByDefault(t, 1, shortPatience)
+	addHonest(s, 30, faintFails-8*sec, faintFails-2*sec)
+	return s, addLastVoters(s, last)
+}
+
+func TestLostGoodbyesAtTheEndOfARushHoldNoTotalAndMarkNoSeal(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{1, 2, 12} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			s, last := rushEndingWith(t, lost)
+			loseGoodbyes(s, last...)
+			expectCleanAndOnTime(t, s)
+		})
+	}
+}
+
+// The devices that answer may be on another network than those that do not.
+func TestAnswersFromOneOfTwoNetworksEndNoDoubt(t *testing.T) {
+	t.Parallel()
+	s, _ := rushEndingWith(t, 1)
+	var elsewhere []*simulation.Voter
+	for i := 0; i < 30; i += 2 {
+		elsewhere = append(elsewhere, s.Voters[i])
+	}
+	cutVoters(s, faintFails, defaultCloses+time.Minute, append(elsewhere, s.Fillers...)...)
+	addHonest(s, 10, faintFails+sec, townLastCall)
+	s.Pass(defaultCloses + time.Minute)
+	expectSaved(t, s, s.Voters)
+}
+
+// The first dropout has the doors ring. The network fails under a later voter, and those answers must not be taken for news.
+func TestEarlierAnswersEndNoLaterDoubt(t *testing.T) {
+	t.Parallel()
+	s := townByDefault(t, 1, shortPatience)
+	loseGoodbyes(s, arriving(s, 2*sec, 20*time.Millisecond))
+	addLastVoters(s, 1)
+	cutUntilTheClose(s)
+	expectMark(t, s, true)
+}

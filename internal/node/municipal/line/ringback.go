@@ -1,0 +1,85 @@
+package line
+
+import (
+	"bytes"
+	"time"
+
+	"referendum/federation"
+	"referendum/internal/node/municipal/door"
+	"referendum/internal/timing"
+	"referendum/wire"
+)
+
+// This file ends a doubt that rests on stopped packets, where no further voter comes to end it.
+//
+// A last voter whose phone loses its signal looks just like the first victim of an outage, and a lost goodbye like a lost
+// receipt. But the doors keep the connections of their last finished voters half closed, and can ring those back. If their
+// devices answer, the voters' network works. That is a fact, and it can only end a doubt: silence changes nothing.
+// The interruption stays listed until then and is made up, since the network may only just have come back.
+//
+// An answer says nothing against voters who have hung up or fallen silent. A proxy that has failed would give it too.
+
+// A ringback is one test of the voters' network. Its times are on the host's clock.
+type ringback struct {
+	stoppedAt time.Duration // when a voter's packets were last found stopped, or zero if that has been dealt with
+	began     time.Duration // zero until the doors have been asked
+	askedAt   time.Duration
+	doors     [federation.MaxServers]struct{ rung, answered int }
+}
+
+// noteStopped has a new test follow, since earlier answers may be from before that voter's network failed.
+func (l *Line) noteStopped() { l.blackout.ringback = ringback{stoppedAt: l.Host.Now()} }
+
+func (r *ringback) name() []byte { return wire.AppendU64(nil, uint64(r.began)) }
+
+// ringBack runs the test. A connection can be rung only once, so it waits until
+// the office has been quiet for so long that all who were cut off have been noticed.
+func (l *Line) ringBack() {
+	b, now := &l.blackout, l.Host.Now()
+	r := &b.ringback
+	if r.stoppedAt == 0 || !b.missing.out && b.hush.weight < suspectHush {
+		return
+	}
+	if r.began == 0 {
+		if due := max(l.evening.spoke+noticing, r.stoppedAt) + timing.Pulse; now < due {
+			l.wakeIn(due - now)
+			return
+		}
+		r.began = now
+	}
+	if now >= r.askedAt+timing.Pulse {
+		if l.weighAnswers() || now >= r.began+timing.Ringing {
+			*r = ringback{}
+			return
+		}
+		r.askedAt = now
+		l.tellDoors(door.Note{Kind: door.Ring, Body: r.name()})
+	}
+	l.wakeIn(r.askedAt + timing.Pulse - now)
+}
+
+// takeRung takes a door's count.
+func (l *Line) takeRung(from int, body []byte) {
+	r := &l.blackout.ringback
+	if rung, answered, asked, ok := door.ParseRung(body); ok && r.began != 0 && bytes.Equal(asked, r.name()) {
+		r.doors[from].rung, r.doors[from].answered = rung, answered
+	}
+}
+
+// weighAnswers ends the doubts that the answers so far refute, and reports whether it needs no more.
+// They refute none while the silent devices are so many that they could be those of one network.
+func (l *Line) weighAnswers() (done bool) {
+	b, rung, answered := &l.blackout, 0, 0
+	for _, at := range b.ringback.doors {
+		rung, answered = rung+at.rung, answered+at.answered
+	}
+	if answered == 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
+		return false
+	}
+	b.hush.forgetStopped()
+	done = b.missing.forgetStopped(answered, l.Host.Now())
+	if l.stale = true; done {
+		l.Host.Log().Info("the devices of voters who had finished have answered, so their network works", "rung", rung, "answered", answered)
+	}
+	return done
+}

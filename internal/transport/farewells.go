@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"referendum/internal/node/host"
+	"referendum/internal/timing"
+)
+
+// Farewells keeps a server's end of some connections open after their voters have said goodbye and closed theirs.
+// A device's kernel waits about a minute for the server's FIN, and acknowledges it even if the program has ended.
+// So that FIN can later test the way to the voter and back. The zero value is ready, and any goroutine may use it.
+type Farewells struct {
+	mu    sync.Mutex
+	since time.Time // its clock counts from then
+	kept  host.Farewells[halfClosed]
+}
+
+// keep takes a connection on, if it wants one. The caller closes its own descriptor as usual, and must write nothing more.
+func (f *Farewells) keep(conn net.Conn) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.since.IsZero() {
+		f.since = time.Now()
+	}
+	if !f.kept.Wants(time.Since(f.since)) {
+		return false
+	}
+	socket, ok := holdOpen(conn)
+	if ok {
+		f.kept.Keep(socket, time.Since(f.since))
+		closeAll(f.kept.Shed(time.Since(f.since)))
+		time.AfterFunc(timing.MostFarewell, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			closeAll(f.kept.Shed(time.Since(f.since)))
+		})
+	}
+	return ok
+}
+
+func closeAll(sockets []halfClosed) {
+	for _, socket := range sockets {
+		socket.close()
+	}
+}
+
+// RingBack implements [host.Host.RingBack].
+func (f *Farewells) RingBack() (rung int, answered func() int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var waiting []halfClosed
+	for _, socket := range f.kept.Take() {
+		if socket.finish() {
+			waiting = append(waiting, socket)
+		} else {
+			socket.close()
+		}
+	}
+	time.AfterFunc(timing.Ringing, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		closeAll(waiting)
+		waiting = nil
+	})
+	count := 0
+	return len(waiting), func() int {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		waiting = slices.DeleteFunc(waiting, func(socket halfClosed) bool {
+			ended, acknowledged := socket.outcome()
+			if acknowledged {
+				count++
+			}
+			if ended {
+				socket.close()
+			}
+			return ended
+		})
+		return count
+	}
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"referendum/internal/base/must"
+	"referendum/internal/lab/wait"
+	"referendum/protocol"
+)
+
+// leaveWith has a voter get a frame and say goodbye. It returns her end of the connection, which is still open.
+func leaveWith(t *testing.T, f *Farewells, last protocol.Kind) *WebSocket {
+	gone := make(chan bool, 1)
+	server := serveSockets(t, func(socket *WebSocket) {
+		socket.OfferTo(f)
+		must.Get(socket.Receive())
+		must.Do(socket.Send(protocol.Frame(last, nil)))
+		_, _ = socket.Receive()
+		_ = socket.Close()
+		gone <- true
+	})
+	socket := must.Get(Dial(t.Context(), nil, server, []byte("join")))
+	t.Cleanup(func() { _ = socket.wire.Close() })
+	must.Get(socket.Receive())
+	socket.QueueClose()
+	must.Do(socket.Flush())
+	await(t, gone)
+	return socket
+}
+
+func TestOnlyAServedVotersDeviceThatCanBeReachedAnswersARing(t *testing.T) {
+	t.Parallel()
+	var f Farewells
+	must.Do(leaveWith(t, &f, protocol.KindLodged).wire.Close()) // her program has ended
+	leaveWith(t, &f, protocol.KindReceipts)                     // her browser waits for the server's goodbye
+	leaveWith(t, &f, protocol.KindRefusal)
+	dropIncoming(leaveWith(t, &f, protocol.KindLodged))
+	reset := leaveWith(t, &f, protocol.KindLodged)
+	dropIncoming(reset)
+
+	rung, answered := f.RingBack()
+	WithSocket(reset.wire, func(fd int) {
+		must.Do(unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
+	})
+	must.Do(reset.wire.Close())
+	wait.Until(t, "two have answered", func() bool { return answered() >= 2 })
+	time.Sleep(300 * time.Millisecond)
+	if rung != 4 || answered() != 2 {
+		t.Errorf("%d were rung, and %d have answered", rung, answered())
+	}
+	if again, _ := f.RingBack(); again != 0 {
+		t.Errorf("%d were rung twice", again)
+	}
+}

@@ -1,0 +1,70 @@
+# Ringing finished voters back
+
+## The problem
+
+A town whose last voter lost her signal said `cut-short`. If a rush had ended with her, it also stayed open until its hard stop, and every total waited. One goodbye that a full link had lost did the same. That befell 4 of 50 busy towns on calm evenings in the simulator, and probably fourteen towns in two runs on many machines. [Noticing stopped packets in every state](bugs/last-voter-was-cut-off-unnoticed.md) had made it more common than in 0.11.0.
+
+The office gets the same bytes from that voter as from the first victim of an outage, behind whom punctual voters wait. Only a later voter could end the doubt, and after last call there often is none. So no rule that only listens can be right in both runs. The office needs new evidence.
+
+## The options
+
+Only the last was built, so the others have arguments and no numbers.
+
+| Option | What speaks against it |
+| --- | --- |
+| A voter whom the office has served is never missed | A lost receipt looks like a lost goodbye. Town B of the script `lodger-cut-off-leaves-no-mark` would again close on ten punctual voters with no mark. It also does nothing for a voter who drops out earlier |
+| The client says its goodbye again, on a new connection | Her program must keep running, and a phone that has lost its signal cannot |
+| Wait longer for the connection that has stopped | It mends a loss of a few seconds, and no dropout |
+| The last voters' pages stay connected as probes | It changes the protocol and both clients, and ends when she closes the page |
+| **The door holds back its FIN, and sends it later as a probe** | See [what it costs](#what-it-costs) |
+
+A device that closes a TCP connection waits about a minute for the other end's FIN, and its kernel acknowledges that even if the program has ended. So a door keeps its end of the last 32 connections whose voters had a receipt and said goodbye. We call those **farewells**. To **ring them back** is to send the FINs. No client changes, and no format does.
+
+The leader has that done when a doubt rests on stopped packets and nobody has been heard for 5.5 s. An acknowledgement shows that packets get to that voter and back. Silence shows nothing, and the doubt then stays as it was. The rule of the close is untouched: the interruption is listed until the answers came, and is made up like any other.
+
+| Limit on the evidence | Why |
+| --- | --- |
+| A reset is no answer | A firewall that keeps the voters out can send one |
+| Answers do not count against voters who hung up or fell silent | The kernel of a proxy that has failed still answers |
+| They count for nothing while an eighth of the devices are silent | That is the share by which missing voters already show that one network has failed |
+| Four answers make up for one of several who went missing together | As four voters do. Nobody need make up for a voter who was served, since she has no reason to come back |
+| A further voter whose packets stop needs a new test | Earlier answers may be from before her network failed |
+
+## What it gains
+
+`TestOrdinaryEvenings` has voters come until last call, and nobody after it. The packets of 2% stop for good while they vote. In the first two rows the closing time is 2 min after last call. The last has the default times, and another 2% lose their goodbyes.
+
+| Build | Evenings | Marked | Held until the hard stop |
+| --- | --- | --- | --- |
+| Before | 100 | 4 | 0 |
+| 8 farewells at a door | 500 | 3 | 2 |
+| **32 farewells** | 500 | **0** | **0** |
+
+On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her-signal.py) had both towns wait until their hard stop and say `cut-short`. Both now close on time with no mark. Its twin, in which the whole network fails, still counts all twenty who were kept out.
+
+## What failed on the way
+
+- **Eight farewells were too few.** In a small town all voters use one door, and three to five dropouts among the last fifty take 12 to 20 answers.
+- **A first form kept each farewell for 16 s before it made room.** An early crowd then took all the places, and the last voters none. In `TestAnswersFromOneOfTwoNetworksEndNoDoubt` half of the last voters are on a network that fails, yet 32 of 32 answered, and the town closed on eleven punctual voters. We first blamed the share that may be silent, and lowered it from a fifth to an eighth, which changed nothing. Nor did one farewell every half second help, since the voters of a batch all leave at once. A door now keeps every farewell unless it has long had over two a second.
+- **A voter who is cut off also falls silent,** and could be missed for that, which no answer refutes. That marked 2 of 500 evenings. The leader now remembers that her packets have stopped.
+
+## What it costs
+
+- A door holds up to 32 descriptors for up to 45 s, and as many again while it rings. They come out of the 512 that are kept spare.
+- A kept connection costs about one packet more, since the goodbye is acknowledged by itself. A busy door keeps two a second.
+- Such a voter's WebSocket gets no close frame, because a device that has closed its end would answer that with a reset. No client waits for one.
+- **A doubt can now end that was right.** That takes a network which fails under fewer than an eighth of the last voters, or one that fails again just after the answers, and nobody heard afterwards. One voter who got through on another network has always ended a faint sign in the same way.
+- A lying door can claim answers. It could already claim a voter's goodbye or join.
+
+## What is left
+
+*lost-goodbyes-pass-for-a-blackout* stays open for these cases.
+
+| Case | Why ringing does not help |
+| --- | --- |
+| Nobody finished in the 45 s before the last voter, as in a village late in the day | There is nobody to ring |
+| The last voters hang up together, or fall silent | A failed proxy looks the same, and would answer |
+| Several held voters are cut off | A held voter who stays has no farewell |
+| Last call is only seconds before the closing time | The doubt ends about 7 s after the last voter, and that span is still made up. In `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` the close is 18 s late and clean, where it was 30 s late and marked |
+
+We have not measured how many real devices answer. A carrier's router may forget a half-closed connection sooner than a kernel does. If an eighth do, towns are marked as they were before.
