@@ -14,6 +14,9 @@ import (
 const (
 	// recordSize is the most bytes in one TLS record.
 	recordSize = 16 << 10
+	// evenRecord is the most that a link puts in one. With TLS's 22 bytes it fills 13 packets, in each of which
+	// TCP's timestamps take 12. Each record is a write of its own, so a longer one would need a 14th that is half empty.
+	evenRecord = 13*(safeSegment-12) - 22
 	// A connection that takes less than leastProgress bytes in stallTimeout is closed.
 	stallTimeout, leastProgress = 10 * time.Second, 1 << 10
 	// closeTimeout is how long the other end gets to answer the last message.
@@ -96,7 +99,7 @@ func (s *stream) Flush() error {
 	return nil
 }
 
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, evenRecord) }}
 
 // write sends parcels until there are none. After an error they are dropped, and
 // the reader still gets what the other end had sent.
@@ -153,7 +156,7 @@ func (r records) Write(p []byte) (sent int, err error) {
 		_ = r.tls.SetWriteDeadline(time.Now().Add(r.stall)) // the write meets the same error
 		var n int
 		r.used.Store(true)
-		n, err = r.tls.Write(p[sent:min(len(p), sent+recordSize)])
+		n, err = r.tls.Write(p[sent:min(len(p), sent+evenRecord)])
 		r.used.Store(true)
 		sent += n
 	}
