@@ -118,7 +118,7 @@ export function parseManifest(file) {
     checkReferenda(referenda, offices);
     must(repeated.every((as) => referenda.some(({ id, isTest }) => id === as && !isTest)), "an earlier question is repeated as one that this vote lacks");
     linkGroups(groups, referenda);
-    checkTest(referenda, top, groups, mixing.overtime, records[records.length - 1]);
+    checkTest(referenda, top, groups, mixing.overtime, records[records.length - 1], version);
     for (const office of offices) office.sections = about(`office ${office.id}`, () => sectionsOf(office, questionsOf({ referenda }, office), classes));
     for (const referendum of referenda.filter(({ isTest }) => !isTest)) about(`referendum ${referendum.id}`, () => checkFranchise(referendum, classes));
     if (version >= 5) {

@@ -29,26 +29,29 @@ export function takeTestCodes(cohorts) {
  * @param {{first: number}[]} groups
  * @param {number} overtime
  * @param {Buffer} lastRecord That of the last referendum.
+ * @param {number} version
  */
-export function checkTest(referenda, top, groups, overtime, lastRecord) {
+export function checkTest(referenda, top, groups, overtime, lastRecord, version) {
   const test = referenda.find(({ isTest }) => isTest);
   must(top.testCodes > 0 === (test !== undefined), "it has a test without test codes, or such codes without a test");
   if (!test) return;
   must(test.index > 0 && test === referenda.at(-1) && groups.every(({ first }) => first + 3 <= test.index), "the test does not follow all questions");
-  must(lastRecord.equals(usualRecord(top.index, test)), "the test has not the usual form");
+  must(lastRecord.equals(usualRecord(top.index, test, version)), "the test has not the usual form");
   must(referenda.every(({ isTest, opens }) => isTest || test.closes + overtime <= opens), "the test is not over when a question opens");
 }
 
 /**
  * @param {number} top
  * @param {Referendum} test Only its times are free.
+ * @param {number} version
  */
-function usualRecord(top, { opens, closes }) {
+function usualRecord(top, { opens, closes }, version) {
   const text = (/** @type {string} */ words) => [u32(words.length), Buffer.from(words)];
   const time = (/** @type {number} */ n) => [u32(Math.floor(n / 2 ** 32)), u32(n % 2 ** 32)];
   const [empty, noShare] = [u32(0), Buffer.alloc(9)];
   const simpleMajority = [u8(0), empty, u32(1), u32(2), u8(1), noShare, noShare, empty];
-  const terms = [...time(0), empty, empty, empty, ...text(testId), empty, empty];
+  const noDeadlines = version >= 7 ? [u8(0), ...time(0)] : [];
+  const terms = [...time(0), empty, empty, empty, ...text(testId), ...noDeadlines, empty, empty];
   return Buffer.concat([...text(testId), ...text(question), u16(top), u32(2), ...text("A"), ...text("B"), ...time(opens), ...time(closes), ...simpleMajority, ...terms]);
 }
 

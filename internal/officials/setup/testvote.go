@@ -27,6 +27,7 @@ func (p *plannedTest) addTo(draft *federation.Draft, rolls handedRolls) error {
 	if err := (plannedReferendum{Opens: p.Opens, Closes: p.Closes, Deadline: p.Deadline}).setTimes(&test, draft.Mixing.LastCall, draft.Zone); err != nil {
 		return fmt.Errorf("the test: %w", err)
 	}
+	test.Firm = false // no law has a deadline for it, and a test has one usual form
 	draft.Referenda = append(draft.Referenda, test)
 	for i := range draft.Offices {
 		o := &draft.Offices[i]
