@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -10,6 +11,8 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/node/host"
+	"referendum/internal/timing"
+	"referendum/protocol"
 )
 
 // acksEachPacket reports whether the kernel would answer every packet at the start of a burst.
@@ -39,4 +42,27 @@ func TestALinkDoesNotAcknowledgeEachPacketOfItsNextBurst(t *testing.T) {
 			t.Errorf("it does after a message of kind %d", kind)
 		}
 	}
+}
+
+func TestADoorSparesItselfAWatchForABriefingAndAcknowledgementsForAnAnswer(t *testing.T) {
+	t.Parallel()
+	done := make(chan bool)
+	server := serveSockets(t, func(socket *WebSocket) {
+		defer close(done)
+		must.Get(socket.Receive())
+		if must.Do(socket.Send(protocol.Frame(protocol.KindBriefing, nil))); socket.watch != nil {
+			t.Error("it watches a voter who has not joined")
+		}
+		time.Sleep(timing.Leeway) // Linux delays them by itself if an answer is prompt
+		ackNow(socket.wire)       // as after a join that has waited for its ticket
+		if must.Do(socket.Send(protocol.Frame(protocol.KindInvitation, nil))); socket.watch == nil {
+			t.Error("it does not watch a voter whom it has invited")
+		}
+		if acksEachPacket(socket.wire) {
+			t.Error("it would acknowledge each packet of her answer")
+		}
+	})
+	socket := must.Get(Dial(t.Context(), nil, server, []byte("enquiry")))
+	defer socket.wire.Close()
+	await(t, done)
 }

@@ -221,6 +221,14 @@ type draft struct {
 	head     [ws.MaxHeaderSize]byte
 }
 
+// has reports whether one of the messages is a frame of some kind.
+func (d *draft) has(kind protocol.Kind) bool {
+	return slices.ContainsFunc(d.messages, func(m message) bool {
+		its, _ := protocol.Split(m.body)
+		return m.op == ws.OpBinary && its == kind
+	})
+}
+
 var drafts = sync.Pool{New: func() any { return new(draft) }}
 
 // Flush encrypts what is queued and hands it to the kernel, in one write. It returns
@@ -245,16 +253,19 @@ func (w *WebSocket) Flush() error {
 			_ = w.wire.SetReadDeadline(time.Now().Add(closeTimeout)) // a closed connection needs none
 		}
 	}
+	invites, briefs := d.has(protocol.KindInvitation), d.has(protocol.KindBriefing)
 	if clear(d.messages); d.Len() == 0 {
 		return nil
 	}
 	if w.wrote = [2]time.Time{time.Now(), w.wrote[0]}; d.Len() > onePacket {
 		w.wrote[1] = w.wrote[0]
 	}
-	if w.isDoors() && w.Served() {
-		delayAcks(w.wire) // the voter's goodbye comes next, and is answered at once
+	if w.isDoors() && (invites || w.Served()) {
+		delayAcks(w.wire) // an answer of several packets comes next, or the voter's goodbye, which is answered at once
 	}
-	w.keepWatch()
+	if !briefs { // nobody misses a voter who has not joined, and the watch would wake the process for each
+		w.keepWatch()
+	}
 	_, err := w.tls.Write(d.Bytes())
 	return err
 }
