@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,5 +88,34 @@ func TestALeaderDialsNoKeeperAtTheClose(t *testing.T) {
 	}
 	if passUntil(s, closes+time.Second); s.Seal(leaf, 0) == nil || large == 0 {
 		t.Errorf("the seal is %v after %d large messages", s.Seal(leaf, 0), large)
+	}
+}
+
+// The load of a close makes some keepers late, so large entries go to others, which pass them on within their offices.
+func TestNobodyDialsAtTheCloseWhicheverKeeperIsLate(t *testing.T) {
+	t.Parallel()
+	for _, late := range recordedFederation.Manifest.KeeperOffices(leaf) {
+		s, large := newRecordedVote(t), 0
+		passUntil(s, heldCloses-5*time.Second)
+		connected := map[[2]federation.ReplicaID]bool{}
+		s.Tap(func(e world.Event) {
+			switch way := [2]federation.ReplicaID{e.Machine, e.Peer}; {
+			case e.Kind != world.Sent || e.Message != host.KindCopy:
+			case s.Now() < heldCloses:
+				connected[way], connected[[2]federation.ReplicaID{e.Peer, e.Machine}] = true, true
+			case e.Machine.Office == e.Peer.Office && slices.Contains(way[:], s.Leader(e.Peer.Office).ID): // Raft's entries have opened that one
+			default:
+				if large++; !connected[way] {
+					t.Errorf("while office %d is late, %v dials %v", late, e.Machine, e.Peer)
+				}
+			}
+		})
+		passUntil(s, heldCloses-time.Millisecond)
+		s.Drop = func(e world.Event) bool {
+			return e.Machine.Office == late && e.Peer.Office == leaf && e.Message == host.KindKeeper
+		}
+		if expectCountWithin(t, s, time.Second); large == 0 {
+			t.Error("no entry was large")
+		}
 	}
 }
