@@ -15,6 +15,8 @@
 | It votes and stores at once, and is ready once it meets every certificate | Chosen. Keepers that are enough to save an entry are enough for this. One test had to be replaced |
 | A replica without a line to other offices takes a fresh mandate as its proof | Wrong. The liar can have won that very term before the restore, and replay its mandate |
 
+The first version spared every replica that had needed a reading. Three of 3,750 new seeds of `TestStormWithALiarBesideOldDisks` then failed. The liar had forked the last term of the restored log, and a recovery compares no positions in such a term. So a reading now spares only the hearing, and the replica still applies all that the keepers know of (`TestReadingOfAForkedTermHidesNoEntry`).
+
 **Tests.** `TestRestoredReplicaBesideALiarIsReadyOnlyWithEveryEntry`, now with one, two, three, four and six keepers, and two planted bugs. The allowance is gone, so every liar's test and storm checks what a replica has applied when it becomes ready.
 `TestReplicaThatWaitsForItsCrossCheckHoldsUpNoOrder` and `TestSealedTownServesItsSealsAfterItsReplicasRestartInTurn` check that two new waits end.
 

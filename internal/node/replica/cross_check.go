@@ -12,20 +12,23 @@ import (
 // and applies all that they know of. It stores and votes meanwhile, so its office never waits for this. Those steps have proofs of their own.
 
 // isCrossChecked reports whether the replica has applied all that had counted at its start, whatever its peers have hidden.
+// Even after a reading its log may end before the keepers' entry, since a recovery compares no positions in a term that a liar has forked.
 func (r *Replica) isCrossChecked() bool {
 	applied := disklog.Position{Term: r.appliedTerm, Index: r.applied}
 	return !r.needsCrossCheck() || r.hasHeardEveryCertificate() && applied.Compare(r.panel.horizon.Floor.Position) >= 0
 }
 
-// needsCrossCheck is false after a reading, and once this process has made a mandate count. Both ask more of the keepers, unless orders stand in.
+// needsCrossCheck is false once this process has made a mandate count. That asks more of the keepers, unless orders stand in.
 func (r *Replica) needsCrossCheck() bool {
 	seen := r.election.role
-	return r.node != nil && !r.startedByReading && (seen.leader != r.id.Replica || r.appliedTerm != seen.term)
+	return r.node != nil && (seen.leader != r.id.Replica || r.appliedTerm != seen.term)
 }
 
 // hasHeardEveryCertificate goes by the last list that is applied, since the first entry that may be hidden has counted by that one.
+// A reading has heard more, or has done without them by an order.
 func (r *Replica) hasHeardEveryCertificate() bool {
-	return r.panel.members.MeetsEveryCertificate(r.log.lists.UpTo(r.applied).Last().Absence, r.panel.those((*panelist).remembers))
+	list := r.log.lists.UpTo(r.applied).Last().Absence
+	return r.startedByReading || r.panel.members.MeetsEveryCertificate(list, r.panel.those((*panelist).remembers))
 }
 
 // lacksCrossCheck reports whether the keepers have had their time, and too few have answered.

@@ -61,3 +61,10 @@ func TestRestartedReplicaDoesWithoutTwoOfSixKeepers(t *testing.T) {
 		g.await("the replica", 200*time.Millisecond, func() bool { return g.node(2).Status().Ready })
 	}
 }
+
+// In each the restored replica needs a reading, and the liar has forked the last term of its log. New seeds of the storm found them.
+func TestReadingOfAForkedTermHidesNoEntry(t *testing.T) {
+	for seed, f := range map[uint64]*federationtest.Federation{941571: twoKeeperOffices, 942527: federations[3], 943091: twoKeeperOffices} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { lieBesideOldDisks(f)(t, seed) })
+	}
+}
