@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"referendum/internal/base/smallset"
+	"referendum/internal/node/keeping"
 	"referendum/internal/node/uplink"
 	"referendum/internal/timing"
 )
@@ -30,7 +31,11 @@ func (r *Replica) noteQueues(p *peer) {
 // canSpareKeepers reports whether a note would count without some keepers.
 func (r *Replica) canSpareKeepers(keepers smallset.Set) bool {
 	isPunctual := r.answersWithin(r.patience(timing.KeeperSilence))
-	return r.written(func(s *panelist) bool { return !keepers.Has(s.place) && !s.broken && isPunctual(s) }, r.depthNow())
+	working, rule, depth := r.panel.those(func(s *panelist) bool { return !s.broken && isPunctual(s) }), r.rule(), r.depthNow()
+	if r.host.Now() < r.telling.strictUntil && rule.IsWritten(working, keeping.Deep) { // so that it waits for no slow follower
+		depth = keeping.Deep
+	}
+	return rule.IsWritten(working&^keepers, depth)
 }
 
 // canSpareFollower reports whether a leader has a majority that keeps up without one of its followers.

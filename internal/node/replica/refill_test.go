@@ -188,6 +188,29 @@ func TestRefillGivesWayToAQueueAtEitherEnd(t *testing.T) {
 	}
 }
 
+// No keeper passes a piece on behind a queue, so each copy crosses the leader's link by itself.
+func TestBehindAQueueOnlyAQuorumOfKeepersIsKeptUpToDate(t *testing.T) {
+	const entries, quorum = 40, 8 // four majorities
+	g := newGroupIn(t, 1, newFederation(6, 3))
+	g.keepBusy(5 * time.Second)
+	everybody := slices.Concat(g.machines, g.keepers)
+	setQueue(timing.ShortQueue, everybody...)
+	sent := g.count(func(e world.Event) bool { return e.Machine.Office == g.office && e.Peer.Office != g.office })
+	for n := range entries {
+		g.commit(fmt.Sprint(n, strings.Repeat(".", backlogEntry)))
+		g.Run(timing.Tick)
+	}
+	if g.Run(timing.KeeperLag); sent.bytes > (quorum+2)*entries*backlogEntry {
+		t.Errorf("the log left the office %.1f times", float64(sent.bytes)/entries/backlogEntry)
+	}
+	for office := range 2 { // one after the other, so that spares must take their places
+		cutPower(g.keepers[3*office : 3*office+3]...)
+		g.commit(fmt.Sprint("without ", office))
+	}
+	setQueue(0, slices.Concat(g.machines, g.keepers[6:])...)
+	g.awaitBacklog(2*timing.KeeperLag, g.keepers[6:]...)
+}
+
 // Another of the same kind fails, so that nothing counts until the refill has ended.
 func TestRefillThatTheOfficeNeedsWaitsForNoQueue(t *testing.T) {
 	eachAbsence(t, func(*group) {}, func(_ *testing.T, g *group, away []*world.Machine) {
