@@ -36,7 +36,9 @@ func (r *Replica) copyFrom(next uint64) {
 
 func (r *Replica) fetch() {
 	rec := r.recovery
-	rec.request = r.random()
+	if rec.request = r.random(); rec.askedAt == 0 {
+		r.peers[rec.source].refill.budget.Begin(r.host.Now())
+	}
 	bytes, wait := r.copyBudget()
 	if wait > 0 { // the office may need this replica before that is over
 		r.setAlarm(min(wait, pollEvery), r.fetch)
@@ -110,6 +112,7 @@ func (r *Replica) receiveEntries(from int, in *wire.Reader) error {
 		r.beginRound()
 		return nil
 	}
+	r.peers[from].refill.budget.Arrived(r.host.Now())
 	entries := make([]*pb.Entry, len(data))
 	for i, d := range data {
 		entries[i] = disklog.NewEntry(disklog.Position{Term: rec.answers[from].history.Term(next), Index: next}, d)
