@@ -35,6 +35,10 @@ const (
 	needSpare // room on that link, which is all that a refill asks for
 )
 
+// calmFor is how long after a long queue a replica offers to lead. Where all machines are short, their queues come
+// and go, and the lead would only move from one to the next.
+const calmFor = 15 * time.Second
+
 // A handover is what a replica last found out about its way to other offices.
 type handover struct {
 	lacks     smallset.Set // as a leader or candidate
@@ -49,6 +53,7 @@ type handover struct {
 
 	queue       time.Duration // on its machine's link
 	queuedSince time.Duration // when that became long
+	calmFrom    time.Duration // when it will have had no long one for calmFor
 	staysUntil  time.Duration // it was handed the lead, so a queue may be of the lead's own making
 	isCutOff    bool          // it has lacked its keepers, and not reached them since. Its room is then of no use to a leader
 }
@@ -64,6 +69,9 @@ func (r *Replica) Queued(queue time.Duration) {
 	}
 	if queue >= timing.LongQueue && r.election.role.state != raft.StateLeader {
 		h.staysUntil = 0 // this queue is not of the lead's making
+	}
+	if max(h.queue, queue) >= timing.LongQueue {
+		h.calmFrom = r.host.Now() + calmFor
 	}
 	h.queue = queue
 	r.keeper.SetQueued(queue > 0)
@@ -192,5 +200,6 @@ func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
 		reaches = r.handover.reaches
 	}
-	return lacks, reaches.With(needRoom, r.handover.queue == 0 && !r.handover.isCutOff).With(needSpare, r.handover.queue == 0)
+	hasRoom := r.handover.queue == 0 && r.host.Now() >= r.handover.calmFrom && !r.handover.isCutOff
+	return lacks, reaches.With(needRoom, hasRoom).With(needSpare, r.handover.queue == 0)
 }

@@ -70,6 +70,24 @@ func TestAQueueThatFollowsTheLeadMovesItOnlyNowAndThen(t *testing.T) {
 	}
 }
 
+// Where all machines are short of packets, each has a moment without a queue now and then.
+func TestTheLeadDoesNotMoveToAPeerWhoseQueueComesAndGoes(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	for range 5 {
+		g.setQueues(time.Second, time.Second, time.Second)
+		g.keepBusy(2 * time.Second)
+		g.setQueues(time.Second, 0, 0)
+		g.keepBusy(5 * time.Second)
+	}
+	if len(g.leaders) != 1 {
+		t.Errorf("the leaders by term were %v", g.leaders)
+	}
+	if g.keepBusy(20 * time.Second); g.leader() == 0 {
+		t.Error("it stayed although the peers have had room for long")
+	}
+}
+
 // putBehindAQueue delays all that a keeper sends or is sent, and lets it know.
 func putBehindAQueue(m *world.Machine, queue time.Duration) {
 	m.Lag = queue / 2
