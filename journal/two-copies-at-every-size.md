@@ -59,6 +59,10 @@ The mark is a byte in the mandate, so no entry can follow the loss without it. T
 Seeds 730,001 to 735,000 were new. Each of `TestStormWithTheRestoreOfAnOperator`, `TestStormWithALiarUnderAnOrder` and `TestStormWithALiarBesideOldDisks` played those 5,000, and none lost or forked an entry. That was before the three fixes above.
 With the old rules put back, the first and the last fail at their default seeds. The model forgets two of six keepers at every step, and finds no loss in 1.8 million states without restores of the office, nor with them. It has no liars.
 
+The same three storms later played seeds 940,001 to 945,000, with the check that a replica is ready only with every entry that had counted at its start. None lost or forked an entry.
+Three of the first 3,750 seeds of `TestStormWithALiarBesideOldDisks` [failed that check](bugs/liar-hid-entries-from-a-restored-replica.md), and after the fix all 5,000 passed. The other two storms played 3,750 seeds before that fix and 1,250 after it, and passed all.
+No storm has a liar beside a restored keeper, since [that still forks the log](liar-beside-an-old-disk.md#the-last-two-cases).
+
 ## Other costs
 
 - In a federation of three, one failed office stalls the other two until each has an order.
