@@ -171,6 +171,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [liar-beside-an-old-disk](liar-beside-an-old-disk.md) | Followers check the keepers' reports for every entry, and where no rule can help | Current |
 | [two-copies-at-every-size](two-copies-at-every-size.md) | No keeper's silence lowers the demand for copies, and a start hears five of six | Current |
 | [last-keeper](last-keeper.md) | When an office is down to one keeper, and why their joint loss has no fix | Current |
+| [packets-of-a-voter](packets-of-a-voter.md) | A voter's packets by kind, joins that travel together, and why 100 packets are out of reach | Current |
 | [fewer-events](fewer-events.md) | What six keepers cost, and the notes, beats, calls and timers that were saved | Current |
 | [spare-keepers](spare-keepers.md) | Six keepers under the rule of two-copies, and who may record a count | Current |
 | [embargo](embargo.md) | Keeping counts back while a town makes up its outage | Replaced by [last-poll](last-poll.md) |

@@ -26,7 +26,7 @@ Only the last was built, so the others have arguments and no numbers.
 | Town of ten voters a second | 5.1, 7.04 | 3.3, 3.34 |
 | The same with six keepers, up to last call | 12.8, 14.58 | 3.9, 3.93 |
 
-A busy door sends its joins in groups, which share an acknowledgement. An added door used to send each join to all replicas a second time, and no longer does. We did not measure a rush on real processes. If the two messages matter, a follower's door could ask only the leader to acknowledge, and the others when it repeats a join.
+A busy door sends its joins in groups, which share an acknowledgement. An added door used to send each join to all replicas a second time, and no longer does. We did not measure a rush on real processes. Those messages have since been [won back](packets-of-a-voter.md#joins).
 
 A lone replica no longer dates a wallet. Its voter keeps her date in two other ways: her device remembers when she cast her choices, and the office takes her as punctual once that replica has handed in her join. She loses it only if she has stopped trying over two minutes before last call, that replica never comes back, and she returns after the closing time.
 
