@@ -50,7 +50,9 @@ var plantedBugs = []struct {
 	}, {
 		"internal/node/keeping/mandate.go", "voters.covered.Len() == j.replicas()", "@ || BUG",
 	}, {
-		"internal/node/keeping/waiver.go", "	switch {\n	case !j.judgesEntry", "if BUG { return true }; @",
+		"internal/node/keeping/mandate.go", "leavesQuorum(m.Reports, log, term, isMissed)", "@ && !BUG",
+	}, {
+		"internal/node/keeping/certificate.go", "	if log.Leaders.IsEarly(c.Head.Term)", "if BUG { return nil }; @",
 	}, {
 		"internal/node/keeping/quorum.go", "listed.Len() < int(d)", "@ && !BUG",
 	}}},

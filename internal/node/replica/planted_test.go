@@ -21,7 +21,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a keeper that is left out holds a note", "../keeping/quorum.go", "&^list.Keepers", "", "TestKeeperThatIsLeftOut"},
 	{"a recovery that misses a peer keeps the term", "recovery.go", "state.Term++", "", "TestNoteThatComesBefore"},
 	{"ready before a new leader", "recovery.go", "r.sureFrom = state.Term", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
-	{"ready before its log is applied", "recovery.go", "r.readyGoal = rec.goal", "", "TestNoReplicaIsReady"},
+	{"ready before its log is applied", "raft.go", "(r.applied >= r.readyGoal.Index || r.appliedTerm > r.readyGoal.Term) && !r.keeper.IsMerging() && r.isCrossChecked()", "!r.keeper.IsMerging()", "TestNoReplicaIsReady"},
 	{"a note's signature is not checked", "panel.go", "CheckRemembered(n); err != nil", "CheckRemembered(n); err != nil && false", "TestKeeperCannotInvent"},
 	{"a restarted keeper is not told again", "pace.go", "r.remindKeepers()", "", "TestReplacedKeepersLearn"},
 	{"a replica waits for a source that has died", "copy.go", "silence > backOff(", "false && silence > backOff(", "TestSourceDiesDuringTheCopy"},
