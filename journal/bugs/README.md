@@ -181,9 +181,9 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [A killed relock or destroy could still not be repeated](killed-relock-or-destroy-again.md)
 - [A voter could miss an office that came back 5 s before its hard stop](last-dials-were-too-far-apart.md)
+- [A last voter who lost her signal marked the seal, or held every total](last-dropout-passed-for-an-outage.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
 - [A last run with far relays began too late](last-run-too-late-for-far-relays.md)
-- [A last voter who lost her signal marked the seal, or held every total](last-dropout-passed-for-an-outage.md)
 - [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
@@ -371,6 +371,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
 - [A rehearsal asked a dead town for its proofs](rehearsal-asked-a-dead-town-for-proofs.md)
 - [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
+- [A rehearsal took an office's outage for its own lag](rehearsal-took-an-outage-for-its-own-lag.md)
 - [A lying office could drop a reinstated voter's held ballot](reinstated-ballot-is-dropped.md)
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)

@@ -38,13 +38,13 @@ func (l *life) describe(results []voter.Result) {
 	if !l.Browser || l.outer.Err() != nil {
 		return
 	}
-	dials := l.enquiries.Load()
+	dials, began := l.enquiries.Load(), l.clock.Now()
 	_, err := l.foyer.Enquire(l.outer, results)
 	if l.enquiries.Load() == dials {
 		return // it had nothing to ask
 	}
 	d := l.device
-	enquiry := history.Enquiry{At: d.clock.Now()}
+	enquiry := history.Enquiry{At: d.clock.Now(), Took: d.clock.Now() - began}
 	if err != nil {
 		enquiry.Error = err.Error()
 	}

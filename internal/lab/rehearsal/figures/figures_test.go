@@ -270,3 +270,21 @@ func TestPercentilesAreNeverRoundedDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAPagesWaitForItsOfficeIsNoLagOfTheGenerator(t *testing.T) {
+	for name, c := range map[string]struct {
+		enquiries []history.Enquiry
+		want      float64
+	}{
+		"no enquiry":         {nil, 7},
+		"a silent office":    {[]history.Enquiry{{At: 17, Took: 12}}, 0},
+		"a late start":       {[]history.Enquiry{{At: 17, Took: 1}}, 6},
+		"one after the vote": {[]history.Enquiry{{At: 30, Took: 10}}, 7},
+	} {
+		v := comes(10)
+		v.Began, v.Enquiries = 17, c.enquiries
+		if got := Tell(load(t), v).lag; got != c.want {
+			t.Errorf("%s: the lag is %g s, want %g", name, got, c.want)
+		}
+	}
+}

@@ -19,6 +19,7 @@ type Story struct {
 	office                int
 	kind                  scenario.Kind
 	arrival, began, ended float64
+	lag                   float64 // by how much the generator was late, apart from the page's wait for its office
 	bytes, dials          int64
 	enquiries, unheard    int64
 	inTime                bool // they came by the last call of some referendum
@@ -92,7 +93,11 @@ func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 		story.followVote(s, v, &v.Events[i])
 	}
 	story.stopWaiting(v.Ended)
+	story.lag = v.Began - v.Arrival
 	for _, enquiry := range v.Enquiries {
+		if enquiry.At <= v.Began {
+			story.lag = max(story.lag-enquiry.Took, 0)
+		}
 		if story.enquiries++; enquiry.Error != "" {
 			story.unheard++
 		}

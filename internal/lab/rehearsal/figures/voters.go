@@ -29,7 +29,7 @@ func (t *Tally) AddStory(story *Story, c Circumstances, q *Queue) {
 	t.Counts[Bytes] += story.bytes
 	t.Counts[Enquiries] += story.enquiries
 	t.Counts[Unheard] += story.unheard
-	t.Of(Lag).Add(story.began - story.arrival)
+	t.Of(Lag).Add(story.lag)
 	t.addBallots(story, c.Peak, q)
 	for key, run := range story.runs {
 		q.addRun(key, run)

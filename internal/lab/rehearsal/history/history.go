@@ -76,6 +76,7 @@ type Voter struct {
 // An Enquiry is the end of one that a browser made at its office.
 type Enquiry struct {
 	At    float64 `json:"at"`
+	Took  float64 `json:"took"`
 	Error string  `json:"error,omitempty"`
 }
 
