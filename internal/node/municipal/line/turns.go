@@ -77,10 +77,11 @@ func (l *Line) takePosted(body []byte) {
 	}
 }
 
-// isOutOfTurn reports whether a voter has come before she was called. One who may have been in a run is never sent back.
+// isOutOfTurn reports whether a voter has come before she was called. One who may have been in a run is never sent back,
+// nor is anybody just after a fault. Those still count, or their turns would pass for empty ones.
 func (l *Line) isOutOfTurn(v *voter) bool {
 	began := earliest(v.ticketed, v.began)
-	return l.Host.Room() != nil && !v.unsure && l.seen.Bit(v.index) == 0 && l.hasRegathered() && !l.turns.Admit(began, protocol.Turn(v.request.Credential, began))
+	return l.Host.Room() != nil && !v.unsure && l.seen.Bit(v.index) == 0 && !l.turns.Admit(began, protocol.Turn(v.request.Credential, began)) && l.hasRegathered()
 }
 
 // seatsAreTaken reports whether the runs under way have as many voters as a full office has seats.
