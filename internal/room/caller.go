@@ -41,6 +41,7 @@ type Sight struct {
 type Caller struct {
 	Batch int
 	seats
+	bounded bool // the seats bound the runs
 
 	offered []protocol.Sheet // the last few, the oldest first
 	out     protocol.Sheet   // the latest that the billboard has taken, or zero once its life is over
@@ -91,8 +92,12 @@ func (c *Caller) Published(at time.Time) bool {
 	return true
 }
 
-// Seats returns how many voters the runs under way should have, while some wait for their turn.
+// Seats returns how many voters the runs under way should have.
 func (c *Caller) Seats() float64 { return cmp.Or(c.trialSeats, c.count(c.Batch)) }
+
+// KeepsToSeats reports whether the seats bound the runs. They do while voters wait for their turn, and then until the line is short.
+// A room that loses its billboard, or whose voters have waited their longest, lets in a crowd that would otherwise all be seated at once.
+func (c *Caller) KeepsToSeats() bool { return c.Holds() || c.bounded }
 
 // Places returns how many voters the leader should have in hand. Half a batch more than the seats
 // waits in the line, so that no seat stays empty while the next voters are on their way.
@@ -124,7 +129,8 @@ func (c *Caller) isFresh() bool { return c.now.Sub(c.out.At) < protocol.SheetFre
 // alone does not show that, since the doors of an office that works at its capacity are often strained.
 func (c *Caller) measure(seen Sight) (stuck bool) {
 	span := min(seen.Now.Sub(c.now).Abs(), memory)
-	c.review(seen.Now, c.Batch, c.Holds(), seen.InHand)
+	c.bounded = c.Holds() || c.bounded && float64(seen.InHand) > c.Places()
+	c.review(seen.Now, c.Batch, c.bounded, seen.InHand)
 	c.comers = slices.DeleteFunc(c.comers, func(v comer) bool { return c.now.Sub(v.at).Abs() > memory })
 	then := c.now.Add(-c.way())
 	sheet, pace := c.out, c.out.Usual

@@ -100,7 +100,7 @@ func (d *day) letIn(now time.Time, passing float64) (strained bool) {
 }
 
 func (d *day) serve(now time.Time, stay time.Duration) {
-	for ; d.line > 0 && (!d.caller.Holds() || float64(len(d.seated)) < d.caller.Seats()); d.line-- {
+	for ; d.line > 0 && (!d.caller.KeepsToSeats() || float64(len(d.seated)) < d.caller.Seats()); d.line-- {
 		d.seated = append(d.seated, now)
 	}
 	for n := 0; n < d.capacity/ticksPerSecond && len(d.seated) > 0 && now.Sub(d.seated[0]) >= stay; n++ {
@@ -227,5 +227,25 @@ func TestARoomSoonEmptiesAtAnIdleTown(t *testing.T) {
 		if idle > 15 {
 			t.Errorf("with %d voters a second, some were held for %d s in which less than a batch was in hand", trickle, idle)
 		}
+	}
+}
+
+// Its keepers are behind queues, so a run takes 1 to 8 s whatever the city's own load.
+func TestACityWhoseRunsAreSlowByFitsKeepsItsSeats(t *testing.T) {
+	t.Parallel()
+	const seeds = 4
+	share := 0.0
+	for seed := range uint64(seeds) {
+		m := city{capacity: 600, arrivals: during(5*sec, time.Hour, 1200, 400)}
+		m.stay = func(at time.Duration) time.Duration {
+			if at < 30*sec {
+				return sec
+			}
+			return sec + time.Duration(rand.New(rand.NewPCG(seed, uint64(at/(5*sec)))).Int64N(int64(7*sec)))
+		}
+		share += m.share(m.play()[50:170]) / seeds
+	}
+	if share < 0.72 {
+		t.Errorf("it served %.0f%% of its capacity", 100*share)
 	}
 }

@@ -224,3 +224,21 @@ func TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet(t *testing.T) {
 		}
 	}
 }
+
+func TestSeatsOutlastTheRoomUntilTheLineIsShort(t *testing.T) {
+	c, now := Caller{Batch: 100}, federationtest.Opens
+	c.Inherit(protocol.Sheet{At: now, Lag: time.Hour, Life: 10 * time.Second}, capacity, time.Second, now)
+	tick := func(inHand int) {
+		now = now.Add(Tick)
+		c.Call(Sight{Now: now, InHand: inHand}, func(time.Time) time.Duration { return time.Minute }) // the billboard takes none
+	}
+	for range time.Minute / Tick {
+		tick(20_000)
+	}
+	if c.IsCalling() || !c.KeepsToSeats() {
+		t.Errorf("with a crowd in line, it calls: %t, and keeps to its seats: %t", c.IsCalling(), c.KeepsToSeats())
+	}
+	if tick(100); c.KeepsToSeats() {
+		t.Error("it keeps to its seats with a short line and no room")
+	}
+}

@@ -24,10 +24,10 @@ const (
 // with 320 seats. If they still take 4 s, it goes on with 640.
 type seats struct {
 	served, best    float64       // voters a second, of late and at most since the last trial began
-	usual, quickest time.Duration // the stay of the last few batches, and the least of that since the last trial
+	usual, quickest time.Duration // the mean stay of about as many voters as it has seats, or the last few batches, and the least of that since the last trial
 
 	tick       stays     // since the last tick
-	trial      stays     // of those who were seated in the trial
+	trial      stays     // of those who were seated in the trial, or else of all since it ended
 	trialSeats float64   // zero unless one is under way
 	trialAt    time.Time // when the last began or ended
 	now        time.Time // of the last tick
@@ -45,7 +45,7 @@ func (s *stays) mean() time.Duration { return s.sum / time.Duration(s.voters) }
 // Served takes in a voter who has left her seat after some stay.
 func (s *seats) Served(stay time.Duration) {
 	s.tick.add(stay)
-	if s.trialSeats > 0 && stay <= s.now.Sub(s.trialAt)+Tick {
+	if s.trialSeats == 0 || stay <= s.now.Sub(s.trialAt)+Tick {
 		s.trial.add(stay)
 	}
 }
@@ -69,24 +69,27 @@ func (s *seats) promise(batch int) float64 {
 	return s.count(batch) / min(max(s.usual, leastStay), s.stay()).Seconds()
 }
 
-// review takes in a tick. A trial needs voters who wait for their turn, since only then do the seats bound the runs.
-func (s *seats) review(now time.Time, batch int, voterWaits bool, inHand int) {
+// review takes in a tick. A trial needs seats that bound the runs, and voters to fill them.
+func (s *seats) review(now time.Time, batch int, bounded bool, inHand int) {
 	span := now.Sub(s.now).Abs().Seconds()
 	s.served += (1 - math.Exp(-span/memory.Seconds())) * (float64(s.tick.voters)/span - s.served)
 	s.best = max(s.best, s.served)
 	if 2*s.tick.voters >= batch { // a few may have lodged, or been left out
-		s.usual = (3*cmp.Or(s.usual, s.tick.mean()) + s.tick.mean()) / 4
+		weight := min(float64(s.tick.voters)/s.count(batch), 0.25)
+		s.usual = cmp.Or(s.usual, s.tick.mean())
+		s.usual += time.Duration(weight * float64(s.tick.mean()-s.usual))
 		s.quickest = min(cmp.Or(s.quickest, s.usual), s.usual)
 	}
 	s.now, s.tick = now, stays{}
 	switch {
-	case !voterWaits:
-		s.trialSeats, s.trialAt = 0, now
+	case !bounded:
+		s.trialSeats, s.trialAt, s.trial = 0, now, stays{}
 	case s.trialSeats == 0 && now.Sub(s.trialAt) >= staysPerTrial*s.stay() && float64(inHand) >= s.count(batch):
-		s.trialSeats, s.trialAt, s.trial = max(leastSeats*float64(batch), s.count(batch)/2), now, stays{}
-		s.best = s.served
+		s.trialSeats = max(leastSeats*float64(batch), s.count(batch)/2)
+		s.best = max(s.served, float64(s.trial.voters)/now.Sub(s.trialAt).Seconds()) // a moment's lull does not count
+		s.trialAt, s.trial = now, stays{}
 	case s.trialSeats > 0 && 2*float64(s.trial.voters) >= s.trialSeats:
-		s.trialSeats, s.trialAt = 0, now
 		s.usual, s.quickest = s.trial.mean(), s.trial.mean()
+		s.trialSeats, s.trialAt, s.trial = 0, now, stays{}
 	}
 }

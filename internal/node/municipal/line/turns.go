@@ -86,7 +86,7 @@ func (l *Line) isOutOfTurn(v *voter) bool {
 
 // seatsAreTaken reports whether the runs under way have as many voters as a full office has seats.
 func (l *Line) seatsAreTaken() bool {
-	if !l.turns.Holds() {
+	if !l.turns.KeepsToSeats() {
 		return false
 	}
 	seated := 0
