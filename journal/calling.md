@@ -73,7 +73,7 @@ The hanging replicas stand in for the disk that once stalled, since a rehearsal 
 
 One run of 520b7a93 had 156 offices on seven servers, of which one lost power and two were short of packets. Hosts stole 17%. **It was worse than one run of the old rule, and worse than one without a room.** The city served 11 to 15% of its arrivals during the cut, where the old rule had served 38 to 50%. From 165 s its crowd came in, the leader had 128 runs under way, and it did not recover.
 
-That scenario has a last call of 8 s, so a voter heeds the room for 2 min and not for ten. By the times, the queue left the room by its own clock. The seats now stay in force until the line is short, and no longer follow the luckiest second. Both changes came after all the rehearsals above.
+That scenario has a last call of 4 min, so a voter heeds the room for 2 min. By the times, the queue left the room by its own clock. The seats now stay in force until the line is short, and no longer follow the luckiest second. Both changes came after all the rehearsals above.
 
 ## What is left
 
