@@ -15,9 +15,10 @@ import (
 
 // goodbyes is what a leader needs for that. Its times are on the host's clock.
 type goodbyes struct {
-	heardDoor time.Duration // when another door last sent a note
-	lookAt    time.Duration // when they are next counted
-	asking    bool          // the other doors have been asked for a note, and a pulse is to follow the first
+	answered  map[*voter]bool // all in that state. They are few, however long the line is
+	heardDoor time.Duration   // when another door last sent a note
+	lookAt    time.Duration   // when they are next counted
+	asking    bool            // the other doors have been asked for a note, and a pulse is to follow the first
 }
 
 // lingers reports whether a connected voter has had the time to leave with its answers. Either it stays for a floor, or they have not arrived.
@@ -42,7 +43,7 @@ func (l *Line) watchGoodbyes() {
 	if now >= g.lookAt {
 		g.lookAt = now + timing.Tick
 		due := 0
-		for _, v := range l.stays {
+		for v := range g.answered {
 			if l.owesGoodbye(v, now) && !l.lingers(v) {
 				due++
 			}

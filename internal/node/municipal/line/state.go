@@ -40,6 +40,8 @@ func (l *Line) become(v *voter, next state) {
 		l.queue.remove(v)
 	case asked:
 		v.stopAsking()
+	case answered:
+		delete(l.goodbyes.answered, v)
 	case seated:
 		v.batch.seated--
 		v.batch, v.bound = nil, false
@@ -59,6 +61,9 @@ func (l *Line) become(v *voter, next state) {
 	if next.isPresent() {
 		insist(l.present[v.index] == nil, "a credential has one join that is present")
 		l.present[v.index], l.callerOf(v).last = v, v
+	}
+	if next == answered {
+		l.goodbyes.answered[v] = true
 	}
 	if next == waiting {
 		l.queue.add(v, l.mustLodge(v))
