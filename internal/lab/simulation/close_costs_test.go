@@ -8,6 +8,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
 )
 
@@ -118,4 +119,27 @@ func TestNobodyDialsAtTheCloseWhicheverKeeperIsLate(t *testing.T) {
 			t.Error("no entry was large")
 		}
 	}
+}
+
+// Each of a town's last batches fills its first window. While the recorders are slow to log one, the line is idle.
+func TestNoQuestionWaitsForTheRecordsOfAnother(t *testing.T) {
+	t.Parallel()
+	const closes, voters, questions = 30 * time.Second, 100, 3
+	s := newUplinkTown(t, questions, 3, voters, closes)
+	addPoolVoters(s, voters)
+	passUntil(s, closes-time.Millisecond)
+	shown := map[int]bool{}
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && e.Message == host.KindToHolder {
+			if m, err := holder.ParseMessage(e.Body); err == nil && m.Topic == holder.Batch {
+				shown[m.Referendum] = true
+			}
+		}
+	})
+	s.Drop = func(e world.Event) bool { return e.Machine.Office != leaf && e.Message == host.KindLog }
+	if s.Pass(700 * time.Millisecond); len(shown) != questions {
+		t.Errorf("only the batches of %v have been shown", shown)
+	}
+	s.Drop = nil
+	finishVote(t, s)
 }

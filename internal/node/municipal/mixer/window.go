@@ -8,6 +8,7 @@ import (
 
 // All lanes are cut at about the same time, and entries share the line with their batches. So a job needs
 // a place in the window before it sends anything long, and keeps it until the log has its transcript.
+// Only while it waits for its records, and the line is idle, does it lend that place to others.
 
 const (
 	// firstWindow is in bytes of deposits. One batch is let in whatever its size.
@@ -16,6 +17,8 @@ const (
 	windowTime = 4 * time.Second
 	// growth is the most by which a window is multiplied while it is worked off once.
 	growth = 16
+	// showTime is how long after a batch was shown a slow line has given a sign of that.
+	showTime = 2 * timing.SlowMessage
 	// trafficPerDeposit bounds what a batch puts on the line, as a multiple of its deposits:
 	// those, its members for each holder, and its transcript for each keeper.
 	trafficPerDeposit = 12
@@ -30,7 +33,8 @@ type window struct {
 // A place is what a job has of the window.
 type place struct {
 	waits, placed bool
-	spent         time.Duration // of the line, when it got its place
+	placedAt      time.Duration
+	spent         time.Duration // of the line, until then
 	company       int           // the most bytes that have been in the window since
 }
 
@@ -56,11 +60,21 @@ func (x *Mixer) findPlace(j *job) bool {
 	if j.waits = bytes > 0 && bytes+j.bytes > x.window.size || x.yields(); j.waits {
 		return false
 	}
-	j.place = place{placed: true, spent: x.Line.Spent()}
+	j.place = place{placed: true, placedAt: x.Host.Now(), spent: x.Line.Spent()}
 	for _, member := range append(others, j) {
 		member.company = max(member.company, bytes+j.bytes)
 	}
 	return true
+}
+
+// lendPlaces takes their places from the jobs whose batches have crossed the line, and are being recorded. When all towns close at once
+// that is the longest step, and a town's questions would otherwise go through it one after another. Each needs a place again for its mix.
+func (x *Mixer) lendPlaces(q *queue) {
+	for _, j := range q.jobs {
+		if j.placed && j.records == nil && x.Host.Now() >= j.placedAt+showTime && x.Line.HasRoom() {
+			j.placed = false
+		}
+	}
 }
 
 func (x *Mixer) yields() bool {
