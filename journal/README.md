@@ -189,6 +189,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [majority-reads](majority-reads.md) | Three kinds of read from an office's replicas | Current |
 | [narrow-links](narrow-links.md) | Rehearsing links that are short of packets, and keeping the leader to its share | Current |
 | [waits-in-vain](waits-in-vain.md) | Noticing sooner that a rush has ended, and the default patience | Current |
+| [calling](calling.md) | How a leader calls its waiting room: seats by trial, and a call that can be taken back | Ends two faults of a power cut, and serves a few percent more; not yet shown to save a city on many machines |
 | [waiting-room](waiting-room.md) | A signed sheet of turns that any cache can serve, against the gate and an usher | Nearly doubles what a full office serves; the gate stays |
 | [slow-machines](slow-machines.md) | Why a full link stayed full, and how a replica gives way to the others on its machine | Current |
 | [refills](refills.md) | How catching up gives way to live traffic, and goes on after an election | Current |

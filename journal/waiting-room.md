@@ -1,6 +1,6 @@
 # A waiting room that any cache can serve
 
-It goes on from [narrow-links](narrow-links.md). [protocol.md](../docs/protocol.md#the-waiting-room) has the rules, and this entry the reasons. **It nearly doubles what a full office serves, but it misses most of its targets, and the gate stays.**
+It goes on from [narrow-links](narrow-links.md). [protocol.md](../docs/protocol.md#the-waiting-room) has the rules, and this entry the reasons. **It nearly doubles what a full office serves, but it misses most of its targets, and the gate stays.** The rule of calling has [since been replaced](calling.md).
 
 ## The problem
 

@@ -138,6 +138,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Receipts and proofs were replaced unseen](files-replaced-unseen.md)
 - [A final run was given up with too little overtime left](final-run-staked-on-short-overtime.md)
 - [With little overtime a final run started too late, or with too few](final-run-starts-too-late.md)
+- [The command's first dial skipped the waiting room](first-dials-skipped-the-room.md)
 - [An added door that kept failing let lying latecomers in](flapping-door-lets-liars-in.md)
 - [A line that was back for a moment hid the rest of its outage](flapping-line.md)
 - [A flood shut voters out by claiming to be an official](flood-claims-to-be-an-official.md)
@@ -231,6 +232,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Long keys outlast a slow voter's dial](long-briefing-outlasts-the-dial.md)
 - [A desk on a slow uplink never learnt what became of a long list](long-list-on-a-thin-uplink.md)
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
+- [Looks at the waiting room went past the cache](looks-went-past-the-cache.md)
 - [An outage that swallowed a run's receipts left no trace](lost-receipts-leave-no-trace.md)
 - [A lost town blocked a sound town's correction](lost-town-blocked-a-correction.md)
 - [A leader that lacked only a waiver handed over, which ended the order](lost-waivers-unseated-the-leader.md)
@@ -343,6 +345,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One lying replica could silence its peers, or end every term](peer-stops-its-office.md)
 - [A rebuilt town began an empty log although a keeper had all of it](plain-init-of-a-parent-hides-the-log.md)
 - [Asking who was replaced filled a thin line](polls-jam-a-thin-office.md)
+- [Sheets multiplied their connections on a slow line](posts-multiplied-on-a-slow-line.md)
 - [The proof of a fork was lost at a restart, and `signed` told too much](proof-of-a-fork.md)
 - [The public results showed the password of the office's proxy](proxy-password-was-published.md)
 - [A punctual voter lost her notice](punctual-voter-loses-her-notice.md)
@@ -401,6 +404,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A keeper that is back cannot replace the last one](returned-keeper-cannot-replace-the-last.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
+- [A page that was named by its file had no waiting room](room-at-no-address.md)
+- [The waiting room let its crowd go when doors dropped dials](room-emptied-itself.md)
+- [The waiting room held voters at an idle town](room-held-voters-at-an-idle-town.md)
+- [The waiting room throttled a sound city](room-seats-froze.md)
 - [With `options rotate`, a silent name server made sound offices look down](rotated-name-servers.md)
 - [Rows of a list vanished or shifted, with status 0](rows-vanish.md)
 - [A ruling on one envelope showed its choice](ruling-showed-an-envelope.md)
@@ -422,6 +429,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
 - [A sheet's town was dropped because it stood above the header](sheet-drops-a-town-above-the-header.md)
 - [A counter-proposal was filed with the initiative's figures](sheet-files-another-questions-figures.md)
+- [A lying leader's sheet could hold voters long after it was switched off](sheet-outlived-its-liar.md)
 - [A short cut of the voters lost some of them](short-cut-loses-voters.md)
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A vote that 0.11.0 began went on at too few keepers, with no order](short-list-outlived-the-upgrade.md)
