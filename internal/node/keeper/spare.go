@@ -10,7 +10,8 @@ import (
 )
 
 // An entry counts once a quorum of keepers has it. Where links are short, each further copy only holds up that quorum's.
-// So all other keepers get only what their budgets allow, whether they have been away or have merely fallen behind.
+// So all keepers but that quorum and a little slack get only what their budgets allow,
+// whether they have been away or have merely fallen behind.
 
 // isShort reports whether a keeper lacks entries that its links have no room for, or that a peer is bringing it.
 func (f *Feeder) isShort(l *line) bool {
@@ -37,10 +38,24 @@ func (f *Feeder) chooseSpares() {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(f.useOf(a), f.useOf(b)) })
 	var spares smallset.Set
+	countsWithout := f.quorum()
 	for _, i := range order {
-		f.lines[i].isSpare = f.canSpare(spares.With(i, true))
-		spares = spares.With(i, f.lines[i].isSpare)
+		l, more := &f.lines[i], spares.With(i, true)
+		if l.isSpare = countsWithout(more) && (l.refilling || f.leavesSlack(countsWithout, more)); l.isSpare {
+			spares = more
+		}
 	}
+}
+
+// leavesSlack reports whether entries would count without some keepers and any one more. A spare falls
+// ever further behind, so without that slack one slow keeper would hold the office up until a spare had caught up.
+func (f *Feeder) leavesSlack(countsWithout func(smallset.Set) bool, spares smallset.Set) bool {
+	for i := range f.lines {
+		if !spares.Has(i) && !countsWithout(spares.With(i, true)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *Feeder) useOf(keeper int) uint64 {

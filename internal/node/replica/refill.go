@@ -28,14 +28,14 @@ func (r *Replica) noteQueues(p *peer) {
 	p.refill.budget.SetQueued(r.host.Now(), r.handover.queue > 0 || !p.reaches.Has(needSpare))
 }
 
-// canSpareKeepers reports whether a note would count without some keepers.
-func (r *Replica) canSpareKeepers(keepers smallset.Set) bool {
+// canSpareKeepers returns a test of whether a note would now count without some keepers.
+func (r *Replica) canSpareKeepers() func(keepers smallset.Set) bool {
 	isPunctual := r.answersWithin(r.patience(timing.KeeperSilence))
 	working, rule, depth := r.panel.those(func(s *panelist) bool { return !s.broken && isPunctual(s) }), r.rule(), r.depthNow()
 	if r.host.Now() < r.telling.strictUntil && rule.IsWritten(working, keeping.Deep) { // so that it waits for no slow follower
 		depth = keeping.Deep
 	}
-	return rule.IsWritten(working&^keepers, depth)
+	return func(keepers smallset.Set) bool { return rule.IsWritten(working&^keepers, depth) }
 }
 
 // canSpareFollower reports whether a leader has a majority that keeps up without one of its followers.

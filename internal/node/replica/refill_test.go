@@ -190,7 +190,7 @@ func TestRefillGivesWayToAQueueAtEitherEnd(t *testing.T) {
 
 // No keeper passes a piece on behind a queue, so each copy crosses the leader's link by itself.
 func TestBehindAQueueOnlyAQuorumOfKeepersIsKeptUpToDate(t *testing.T) {
-	const entries, quorum = 40, 8 // four majorities
+	const entries, quorum = 40, 10 // four majorities, and one for slack
 	g := newGroupIn(t, 1, newFederation(6, 3))
 	g.keepBusy(5 * time.Second)
 	everybody := slices.Concat(g.machines, g.keepers)
@@ -209,6 +209,24 @@ func TestBehindAQueueOnlyAQuorumOfKeepersIsKeptUpToDate(t *testing.T) {
 	}
 	setQueue(0, slices.Concat(g.machines, g.keepers[6:])...)
 	g.awaitBacklog(2*timing.KeeperLag, g.keepers[6:]...)
+}
+
+func TestBehindAQueueNoEntryWaitsForASpareBecauseOneKeeperFails(t *testing.T) {
+	g := newGroupIn(t, 1, newFederation(6, 3))
+	g.keepBusy(5 * time.Second)
+	setQueue(timing.ShortQueue, slices.Concat(g.machines, g.keepers)...)
+	sent := map[*world.Machine]*traffic{}
+	for _, m := range g.keepers {
+		sent[m] = g.countBulkTo(m)
+	}
+	g.leaveBehind()
+	spares := slices.DeleteFunc(slices.Clone(g.keepers), func(m *world.Machine) bool { return sent[m].bytes >= backlogBytes })
+	g.Limit(thinRate, func(_, to federation.ReplicaID) bool {
+		return slices.ContainsFunc(spares, func(m *world.Machine) bool { return m.ID == to })
+	})
+	cutPower(slices.MaxFunc(g.keepers, func(a, b *world.Machine) int { return sent[a].bytes - sent[b].bytes }))
+	g.propose(0, "live")
+	g.await("the entry", timing.KeeperLag/2, func() bool { return g.isCommitted("live") })
 }
 
 // Another of the same kind fails, so that nothing counts until the refill has ended.
