@@ -55,8 +55,6 @@ type Keeper struct {
 	id       federation.ReplicaID
 	copies   []*officeCopy // in the order of [federation.Manifest.Kept]
 	queued   bool
-	// refillsUntil is a little after a refill's piece was last sent, asked for or taken here.
-	refillsUntil time.Duration
 
 	mu     sync.Mutex // a copy that has failed is opened again outside the turns
 	files  map[int]*disklog.RecordFile
@@ -179,7 +177,7 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 	case Fetch:
 		others := slices.DeleteFunc(c.next.fetchers, func(f fetcher) bool { return f.id == from })
 		limit := fetchBytes
-		if k.noteRefill(); from.Office == k.id.Office {
+		if from.Office == k.id.Office {
 			limit = min(cmp.Or(m.Limit, refillBytes), refillBytes)
 		}
 		c.next.fetchers = slices.Concat(others, []fetcher{{id: from, landmarks: m.Landmarks, limit: limit}})
@@ -336,9 +334,6 @@ func (k *Keeper) begin(c *officeCopy) {
 		}
 		if before.trouble == nil && after.trouble != nil {
 			k.host.Log().Error(k.describeTrouble(c))
-		}
-		if after.has != after.kept && after.has != before.has || slices.ContainsFunc(b.askers, func(a asker) bool { return a.missed }) {
-			k.noteRefill()
 		}
 		k.answer(c, b)
 		k.goOnRefilling(c, b, after.has != before.has)

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/host"
+	"referendum/internal/node/keeper"
 	"referendum/internal/node/replica"
 	"referendum/internal/timing"
 )
@@ -85,6 +87,22 @@ func TestTheLeadDoesNotMoveToAPeerWhoseQueueComesAndGoes(t *testing.T) {
 	}
 	if g.keepBusy(20 * time.Second); g.leader() == 0 {
 		t.Error("it stayed although the peers have had room for long")
+	}
+}
+
+func TestLeaderBehindAQueueHandsOverWhileItsPeerFetchesACopy(t *testing.T) {
+	groups, _ := startEveryOffice(t, world.New(1, federationtest.Opens), federations[3])
+	g, kept := groups[0], groups[1]
+	g.settle()
+	leader := g.leader()
+	g.machines[leader].Turn(func() { g.node(leader).Queued(time.Second) })
+	for range 10 {
+		fetch := keeper.Fetch{Office: kept.office}.Encode()
+		g.machines[leader].Turn(func() { g.node(leader).Outside(g.machines[(leader+1)%3].ID, fetch) })
+		g.keepBusy(time.Second)
+	}
+	if g.leader() == leader {
+		t.Errorf("the leaders by term were %v", g.leaders)
 	}
 }
 

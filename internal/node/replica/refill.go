@@ -102,14 +102,15 @@ func (r *Replica) paceAppend(to int, m *pb.Message) bool {
 	return true
 }
 
-// isRefilling reports whether a piece of any refill may be crossing a leader's link.
+// isRefilling reports whether a piece of this office's log may be crossing a leader's link for a refill.
+// The copies that it keeps for others do not count. Those go on whoever leads, and a busy machine always has one that lags.
 func (r *Replica) isRefilling() bool {
 	for i := range r.peers {
 		if f := &r.peers[i].refill; r.isPeer(i) && !r.isMissing(i) && (r.progressOf(i).Match < f.sentTo || r.host.Now() < f.copiesUntil) {
 			return true
 		}
 	}
-	return r.feeder.IsRefilling() || r.keeper.IsRefilling()
+	return r.feeder.IsRefilling()
 }
 
 // progressOf returns what a leader's Raft knows of a follower.
