@@ -1,77 +1,67 @@
-# An office whose links are full
+# What gives way on a full link
 
-Superseded in part: [window](window.md) replaced the window's tuning.
-
-It goes on from [gate](gate.md), and replaces that entry's tuning of the window.
+It goes on from [refills](refills.md), [single dials](single-dials.md) and [slow machines](slow-machines.md).
 
 ## The problem
 
-At three and ten times its capacity, an office should serve 80% of it, and then drain. **It now does if its processors or its bytes are the limit. If its packets are, it serves 60% at three times, where it served 19%.**
+With quieter voters and paced refills, the power cut on one host no longer lost votes. But a town that had lost its majority served again only 24 to 32 s after the power's return, and on twelve machines the build still collapsed as 0.11.0 did. We also did not know which of the reactions to a queue help.
 
-The runs are in network namespaces on five shared cores, with `tc` on each replica's link, both ways together, behind a queue of 1,000 packets. TCP used BBR. Voters had two ballots, 90% were browsers, and last call was the default ten minutes.
-The office had a roll of 50,000, in a build that counts that as large. A surge lasted 40 s, or 35 s at 20 Mbit/s. A shorter one flatters the office, since browsers have shaken hands 5 s ahead.
-Capacity is the rate at which the leader's link would be full, from steady runs at 190 and 200 a second. Each figure is of one run, and "before" has the gate and the client of d06f8cca.
+## How we measured
 
-| The limit | Capacity | Offered | Served before | Now |
+Twenty towns on ten pretended machines take 240 voters a second. A machine's link carries 9,000 packets a second unless a row says otherwise, and two machines are half as large. Without a fault the busiest links are full at about 7,500. [shortage.py](scripts/shortage.py) plays such a run.
+
+**Each figure is of one run.** The p99 is of the wait in towns that kept a majority. It is about 11 s without a fault, most of it for company. These towns fill a batch only every 8 s, so their worst ten seconds say little, and we leave those out.
+
+## What each change gained
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| [Refills begin small](bugs/refills-begin-in-a-burst.md), and [doors go by a rate](bugs/doors-let-in-more-as-more-wait.md). They were only run together | From the power's return until three towns have a leader; until they serve | 15 to 22 s; 24 to 32 s | 6 to 7 s; 10 s |
+| | The queue on the returned links | 0.7 to 1.0 s | 0.1 to 0.4 s |
+| | The last close, after the closing time | 60 s | 34 s |
+| The same | Twelve machines, of which one is dark and two are limited | p99 195 s, with 17% stolen | 73 s with 9% stolen, and 150 s with 19% |
+| [Spare keepers are paced](bugs/lagging-keepers-multiply-the-log.md) | Copies that leave a leader behind a queue, in the simulator | 17.5 | At most 12 |
+| | Twelve machines: the city's service during the cut. This build had no slack | 12 to 25%, with 19% stolen | 55 to 100% with 11% stolen, and 9 to 40% with 23% |
+| [A calm before leading](bugs/lead-bounces-between-full-machines.md), with the row above | One machine is dark, at 7,500 | 45 handovers; p99 57 s | 11; 28 s |
+| | **Worse:** two machines have 40% of their packets for 30 s | 28; 22 s | 10; 38 s |
+
+On twelve machines the hosts decide more than these changes do, so those rows are weak evidence.
+
+## The reactions, on and off
+
+| Reaction | Case | On | Off | Verdict |
 | --- | --- | --- | --- | --- |
-| 40 Mbit/s | 212 | 600 | 177 | 194, 208, 200 |
-| 20 Mbit/s | 106 | 950 | 75 | 94, 91 |
-| 8,000 packets a second | 240 | 720 | 46, 43, and under 25 at the end | 152, 149, 140. **Missed** |
-| The same, with last call 8 s before the close | 240 | 720 | | 54. **Missed** |
-| 0.3 of a core for all three replicas, for 27 s | About 160 | 400; 1,200 | | 169; 167 |
+| Dropping dials behind a queue | The power cut | Nobody unserved | 1,251 unserved, and no total until the links were widened | Kept |
+| The window and the brake | Twelve machines: the worst ten seconds | 35 to 49% | 12%, and it never recovered | Kept |
+| The handover | Twelve machines | All were served | Over 6,600 met the hard stop | Kept |
 
-The window has been refined since these runs, as told below. The final one served 204 a second at 40 Mbit/s, through a surge of 70 s. We did not run ten times the packets, which the first dials alone would fill.
+On one host the handover helps where a few machines are short, and hurts where all are. These runs had no calm before leading.
 
-After 12 s at 600, the office with 40 Mbit/s had drained in about 40 s. In another run the machine's disk stalled for seconds, and it then took 20 s to get back to its rate.
+| Case | p99 with it | Without it | Handovers |
+| --- | --- | --- | --- |
+| Two machines at 40% for 30 s | **22 s** | 58 s | 28 |
+| Two at 25% | **47 s** | 65 s | 21 |
+| One at 15% | **15 s** | 48 s | 6 |
+| Three at 45% for 60 s | **66 s** | 78 s | 42 |
+| Two whole machines are dark | 14 s | 14 s | 5 |
+| One is dark, at 7,500 | 57 s | **26 s** | 45 |
+| The two small ones are dark, at 7,500 | 54 s | **36 s** | 37 |
+| The same at 6,500, not run to its end | 97 s | **65 s** | 46 |
 
-## What fills a link
+So no mechanism could go. What went is the keeper's own excuse for a queue. Any piece for a copy that a leader kept had blocked its handover for 5 s, and a keeper of a city always has one.
 
-- **Dials.** Linux sends an unanswered one again each second. A voter's enquiry sent 11 packets, its first round 10, and each later round 10 or more. That came to 18,000 of the 24,000 packets a second.
-- **Beats for joins that wait for the window.** Voters who connected before the gate shut all cast later. By our count 3,000 of them need 12,000 packets a second.
-- **The leader's own voters.** Every voter puts about 19 KB on its link, and one at its own door as much again.
+## What lost
 
-## The changes
+**Taking lost packets for a queue** ([the patch](full-links-losses.patch)). A link that drops without queueing shows nothing to a sounding, so the patch reads the kernel's count of repeats. We built it because we misread the twelve machines, whose queues were in their tunnels. With queues of only 30 ms and two machines dark, the p99 was 52 s with it and 53 s without. The median rose from 7.9 to 11.4 s, and the handovers from 1 to 39. Only broken links fell, from 71 to 15.
 
-They were measured in this order, each on top of the last, so some gains are not known apart.
+**A bare quorum.** The first rule for spares kept only eight keepers up to date. On twelve machines one of a town's eight was slow, the spares were a minute behind, and the town saved nothing for 50 s. Now enough are kept up to date for any one more to fail.
 
-| | 40 Mbit/s | 8,000 packets |
-| --- | --- | --- |
-| Before | 177 | 46 |
-| The window allows a queue of 50 ms, the leader cuts deeper, and the pace goes by the lobby's length | 120 | 53 |
-| Thrifty rounds, a beat every 2.5 s for held joins, and a window of at most 3 s of service | | 102 |
-| A dropped enquiry counts as the first round | 183 | |
-| At most 2 s of service, and a deeper first cut | 170, with a late start | 138 |
-| The leader keeps to 1.2 s | 194 | 152 |
+**Keeping a voter's long pause after she has reached the leader** was only reasoned through. It would quiet a crowd that a stalling leader takes and loses every few seconds. But an office makes up for a long pause only after trouble that it knows to have been long, so she could miss the close.
 
-**The first step was a wrong guess.** The link was a third idle under a limit of 15 ms, since a run's messages are bursts. But with 50 ms the window grew to 870 with no sign of a queue. Runs were voided, and doors lost their leader's word.
-We think that the backlog was in the senders' sockets. Little's law needs no such sign: more voters in hand than are served in 2 s only wait.
-A hard limit of that kind would trap a small office, whose voters stay long because its window is too small for a batch. So it holds only above 128, or 256 after 30 s of calm.
-Far relays make long stays too. Growing by 3% a second regardless gave stays of 9 s after a minute in the model. So a window tries a quarter more, and takes that back unless a tenth more are served.
+## What stays open
 
-**Thrift.** The close promises that a voter is back within `WayBack`, on a slow line and past a dead door. That takes two dials of 5 s in each round. But no office closes until `last_call` after a punctual voter began, and a client can time that without a clock of the day.
-So until two minutes before then, a round is one dial of 3 s. In five minutes a voter sends 71 packets, where it sent 146. The price is that one who meets a dead door, or whose round trip is over 1 s, may need further rounds.
-
-What is left is the first 9 packets of each newcomer. Shorter first dials would keep voters on slow lines out of a calm office for 16 s or more. A page that knew its round trip could do with 2 to 4. We did not build that, nor pauses of over 30 s, without which an endless overload still fills any link.
-
-## Lodging under overload
-
-We expected it to win on a thin link. In e9e399ba everyone lodges while a large office turns voters away. It lost, and 04def276 removed it.
-
-| | Runs | Lodging |
-| --- | --- | --- |
-| Served at 40 Mbit/s; at 8,000 packets | 194; 152 | 113; 93 |
-| KB on the voters' side, for each who was served | 25 | 21 |
-| KB to and from other offices | 11 | 32 |
-| KB on the leader's link | 23 | 42 |
-
-A batch is mixed as soon as it is cut, so the later work comes at once, and all of it crosses the leader's link.
-
-## A flood without credentials
-
-The gate drops every dial alike, so voters who back off lose to a flood that does not. Nothing before the handshake shows a credential, and a limit by address would hit a carrier's NAT.
-So a replica counts, in 4,096 buckets of a keyed hash, the connections that end without naming a credential on the roll. One that does makes up for eight. An address that is 32 behind gets no place in a lobby whose wait is 0.2 s, nor in the second half of the window.
-
-Seven addresses sent 5,000 ClientHellos a second to three replicas on one core, beside 150 voters a second. In the last 10 s the voters' p99 was 3.5 to 6.0 s before, and 2.0 to 2.7 s now. The second run's first 10 s were spoilt by a slow disk.
-A flood of 1,900 a second that waited for its answers did no harm before either.
-
-At first such an address got no place in any lobby. That would have turned auditors away at a moment's backlog. The roll is public, so a flood can name its credentials, or use many addresses, and is then treated as before.
+- **Past its capacity the system serves far less than it could.** At 5,500 packets, about 70% of what the load needs, it served 25 to 45% of those who came, and no more once nobody new came. Five of twenty towns had closed 5 s after the hard stop. Dials took a fifth of all links: with a last call of 8 s, a newcomer at shut doors sends some 25 first packets. Servers' packets took over half, since a trickle of voters makes small entries. By our estimate a fifth of their short ones were soundings.
+- **The power's return still halves the service on twelve machines.** Refills grow until a queue shows, and a machine that was nearly full then drops dials for long. The next thing to try is a rate in place of a window, which grows more slowly than a sounding reports, and only while the office is busy.
+- Spares that have fallen behind are refilled one by one from the leader, where their own peers would be nearer.
+- A refill that the office needs is not paced. It now lifts the budget of that keeper alone.
+- A city's window takes slow keepers for its own overload, and drops nearly all dials (*long-stays-shut-the-gate*).

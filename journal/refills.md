@@ -69,7 +69,9 @@ Each cell is one run. With two keepers, one of them emptied, and a closing time 
 
 The target of 10 s for a town that lost its majority is not met. Nothing was run on many machines.
 
-## What stays open
+## What stayed open
+
+[full-links.md](full-links.md) goes on from here.
 
 - A refill begins with a full window, since a queue shows only after a second. Many refills at once still make one burst.
 - The budget is each refill's own. Replicas on one machine share only the queue that they see.
