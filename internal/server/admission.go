@@ -96,10 +96,14 @@ func (t *turns) leads() bool {
 	return last != nil && last.status.Leader == t.self.Replica
 }
 
-// serves does not wait.
+// serves does not wait. Voters may be kept out for a no, so it then orders a fresh reading.
 func (t *turns) serves() bool {
 	last := t.recentReading()
-	return last == nil || last.status.Ready && last.status.Leader >= 0
+	if last == nil || last.status.Ready && last.status.Leader >= 0 {
+		return true
+	}
+	t.orderReading(t.Now())
+	return false
 }
 
 func (t *turns) isLarge() bool { return protocol.Breadth(&t.manifest.Offices[t.self.Office]).Large }

@@ -135,6 +135,9 @@ func (g *Gate) admit(conn *net.TCPConn) bool {
 		return false
 	}
 	now := time.Now()
+	if now.Sub(g.opened) < longestStart && transport.IsOwn(conn) { // dozens of peers dial a new process at once, and are no crowd
+		return true
+	}
 	if g.stir(now); g.ticker != nil {
 		g.arrived(conn, now)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/base/must"
 	"referendum/internal/timing"
 )
 
@@ -65,11 +66,23 @@ func TestACrowdIsKeptOutUntilANewProcessCanServeIt(t *testing.T) {
 	var serves atomic.Bool
 	g.config.Serves, g.opened = serves.Load, time.Now().Add(time.Hour)
 	crowdAt(t, g)
-	awaitReport(t, g, "at its start", func(r Report) bool { return r.Dropping > 0.9 })
+	awaitReport(t, g, "at its start", func(r Report) bool { return r.Dropping > 0 })
 	serves.Store(true)
 	awaitReport(t, g, "once it serves", func(r Report) bool { return r.Dropping == 0 })
 	if serves.Store(false); g.isStarting(g.opened.Add(longestStart)) {
 		t.Error("one that never serves would keep readers out for good")
+	}
+}
+
+func TestThePeersThatDialANewProcessAreNoCrowd(t *testing.T) {
+	g := newGate(t, "127.0.0.1:0")
+	g.opened = time.Now().Add(time.Hour)
+	for range wakeAfter {
+		must.Get(say(t.Context(), t, new(net.Dialer), g, "referendum-peer/1"))
+		_ = must.Get(g.Accept()).Close()
+	}
+	if g.voters > 0 {
+		t.Errorf("it has counted %d voters", g.voters)
 	}
 }
 

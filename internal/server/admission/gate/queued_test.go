@@ -59,6 +59,19 @@ func TestEachFurtherQueueHalvesTheDialsThatPass(t *testing.T) {
 	}
 }
 
+func TestADoorWhoseLinkHasRoomOpensAsSoonAsItsReplicaServes(t *testing.T) {
+	const offered = 400
+	for queue, opens := range map[time.Duration]bool{0: true, timing.ShortQueue: false} {
+		v := newValve(1000)
+		if share := v.next(tick, offered, queue, true); share*offered != leastRate {
+			t.Errorf("at its start %.2f of the dials pass", share)
+		}
+		if share := v.next(tick, offered, 0, false); share == 1 != opens {
+			t.Errorf("after a start behind a queue of %v, %.2f of the dials pass", queue, share)
+		}
+	}
+}
+
 func TestACrowdIsLetInLittleByLittleOnceTheQueueHasGone(t *testing.T) {
 	const offered = 250
 	v := newValve(10_000)
