@@ -194,3 +194,4 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [slow-machines](slow-machines.md) | Why a full link stayed full, and how a replica gives way to the others on its machine | Current |
 | [refills](refills.md) | How catching up gives way to live traffic, and goes on after an election | Current |
 | [single-dials](single-dials.md) | How a waiting voter gets quieter within the way back | Current |
+| [full-links](full-links.md) | Which reactions to a full link help, and what gives way when a machine returns | Current |

@@ -227,6 +227,8 @@ A model that had not written the pace found both. It also read three of the repl
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | `TestOrdinaryEvenings` | It only logged, and needed a flag | A clean seal on time, with the default times and either patience. It has the same dropouts, and as many lost goodbyes. CI plays 500 seeds | Not yet |
+| `gate.TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone` | It demanded that a gate with no dials at all drop 31 in 32, which was [the bug](bugs/doors-let-in-more-as-more-wait.md) of a village | `TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone` has a crowd on real sockets, and demands the same waking, at least 31 in 32, and an open gate afterwards. `TestEachFurtherQueueHalvesTheDialsThatPass` has the halving | Not yet |
+| `gate.TestDialsThatAreDroppedForAQueueAreReported` | It dialled only once the gate was dropping, which now takes dials | The same two reports, with that crowd | Not yet |
 | The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | It named a close that was 30 s late and marked | The test is unchanged, and still fails. Its mark names a clean close that is 18 s late | Not yet |
 | `TestStormAtTheDesk` | It demands a late card in 13 storms, of which only a fifth have one, so it [failed by chance](packets-of-a-voter.md#joins) | The same demand, over all of the seeds from 1 to 40 in place of every third. That is three times the storms, and easier for that one demand | Not yet |
 | Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Not yet |

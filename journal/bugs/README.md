@@ -99,6 +99,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The record of destruction overlooked the directories that init had made](destruction-record-overlooks-init.md)
 - [A lying door could keep its voters waiting for good](door-keeps-voters-waiting.md)
 - [A door with a bad link kept its voters until the close](door-with-a-bad-link.md)
+- [Behind a queue, a door let in more voters as more were waiting, and too few in a village](doors-let-in-more-as-more-wait.md)
 - [A killed `vote` left a hidden copy of the choices for good](drafts-outlived-the-wallet.md)
 - [The list of questions said that a dropped ballot might still count](dropped-ballot-was-listed-as-held.md)
 - [One leader could close a vote at any time](early-close.md)
@@ -181,6 +182,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [A killed relock or destroy could still not be repeated](killed-relock-or-destroy-again.md)
+- [Behind a queue a leader sent its log to every keeper by itself](lagging-keepers-multiply-the-log.md)
 - [A voter could miss an office that came back 5 s before its hard stop](last-dials-were-too-far-apart.md)
 - [A last voter who lost her signal marked the seal, or held every total](last-dropout-passed-for-an-outage.md)
 - [The last leads of 0.10.0](last-leads-of-0.10.0.md)
@@ -192,6 +194,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
+- [Where all machines were short, the lead moved from one to the next](lead-bounces-between-full-machines.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
@@ -323,6 +326,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
 - [By default the page's server learned each voter's town](page-server-learns-the-town.md)
 - [A hidden tab joined late, and a household was cut from its batch](page-too-slow-for-its-batch.md)
+- [The page kept its voter waiting for ten seconds at a town without a majority](page-waits-at-a-town-without-a-majority.md)
 - [The page went by what it had stored](page-went-by-what-it-had-stored.md)
 - [The results and the monitor misstated the wait for a count](pages-misstate-the-wait-for-a-count.md)
 - [An order for paper slipped in behind an extension](paper-behind-an-extension.md)
@@ -369,6 +373,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A refill that took over 30 s never ended](refill-never-ends.md)
 - [A keeper with a long uncounted tail was never refilled by its peers](refill-never-gets-past-a-known-piece.md)
 - [A refill stalled a replica that said it was well](refill-stalls-a-returning-replica.md)
+- [A returned machine was sent its whole backlog at once](refills-begin-in-a-burst.md)
 - [A refusal printed an official's key](refusal-printed-a-key.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
@@ -442,6 +447,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The simulation blamed a replica that a wrong clock had made start anew](simulation-blamed-an-outdated-replica.md)
 - [A town that started with slow clocks counted latecomers, and one with clocks set back took no return](slow-clocks-at-a-start.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
+- [Connections that were still getting through were closed as stalled](slow-connections-were-closed-as-stalled.md)
 - [Slow devices pass for a full network](slow-devices-pass-for-a-full-network.md)
 - [An office with a slow disk never elected a leader](slow-disks-elect-no-leader.md)
 - [A slow voter's last frame put a lull after last call](slow-frame-dates-a-lull-late.md)

@@ -9,6 +9,7 @@ Models that had not written the code made these. They are a record, and CI does 
 | [fixed.patch](fixed.patch) | What the scripts of the bugs of 0.9.0 and 0.10.0 need: [the orders that an office now waits for](../two-copies-at-every-size.md#older-scripts-that-now-need-an-order) |
 | [reworded-question.patch](reworded-question.patch) | What one script of 0.9.0 needs, since a correction must [state a reworded question's fate](../bugs/new-question-passed-for-a-misprint.md) |
 | [false-doubles.py](false-doubles.py) | What [a comparison of all rolls](../bugs/two-towns-give-two-letters.md) would refuse. It needs no harness |
+| [shortage.py](shortage.py) | A power cut or slow machines on one host, [summed up](../full-links.md) in three lines |
 | [firewall-on-a-quiet-moment.py](firewall-on-a-quiet-moment.py) | An outage that [leaves no evidence](../tickets.md) |
 | [last-voter-loses-her-signal.py](last-voter-loses-her-signal.py) | A calm evening that [passed for an outage](../ringing-back.md). The model that fixed that bug wrote this one |
 
