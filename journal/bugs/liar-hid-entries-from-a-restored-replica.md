@@ -23,3 +23,5 @@ The first version spared every replica that had needed a reading. Three of 3,750
 **Cost.** A start sends no more messages while its keepers answer. A restarted replica that reaches too few of them takes no voters and signs no receipts, and says so. If its office has all its seals, it serves just those. So after the keepers are switched off, replicas that restart in turn take no returns, as those that restart together never did.
 
 **What it does not do.** A lying leader can still keep entries from a follower that is already ready, which then gives old answers too. No disk need be old for that.
+
+**A cost that a check found.** If the towns are switched off after the certificate, and their district's replicas are then restarted one by one, none can confirm its log. `results` says that the outcome is not known until the towns run again, where 0.11.0 showed it (`keepers-rolling-restart-hides-the-certificate`). That is the wait which this fix asks for, so it is kept, and the changelog names it.

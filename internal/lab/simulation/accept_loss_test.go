@@ -146,6 +146,17 @@ func TestTownThatWaitsForItsRecordersStillClosesAndSeals(t *testing.T) {
 	}
 }
 
+// The close cuts all who wait. That batch overlaps the recorded one, unless so many have come that the town has cut that again.
+func TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain(t *testing.T) {
+	known.Bug(t, "accepted-loss-stops-the-seal", "the town has no seal")
+	s, lodge, gone := newTownThatHasLostABatch(t, poolBatch)
+	restartOffices(s, gone...)
+	lodge(federation.MinFloor / 2)
+	if s.Run(4 * time.Minute); s.Seal(leaf, 0) == nil {
+		t.Error("the town has no seal")
+	}
+}
+
 // The keepers that an order gave up are back, and have recorded a batch that the town's log lacks. A forged batch stands in for the lost one.
 func TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost(t *testing.T) {
 	known.Bug(t, "accepted-loss-stops-the-seal", "the town has no seal")
