@@ -11,7 +11,7 @@ addresses() {
 }
 
 count() {
-	nft destroy table ip counted
+	nft "add table ip counted; delete table ip counted"
 	nft add table ip counted
 	for way in "input iifname saddr" "output oifname daddr"; do
 		read -r hook interface end <<<"$way"
@@ -44,5 +44,5 @@ case $1 in
 count | limit) "$1" "$3" ;;
 cut) nft "add table ip cut; add chain ip cut in { type filter hook input priority 0; }; add rule ip cut in iifname $device drop
 	add chain ip cut out { type filter hook output priority 0; }; add rule ip cut out oifname $device drop" ;;
-join) nft destroy table ip cut ;;
+join) nft "add table ip cut; delete table ip cut" ;;
 esac
