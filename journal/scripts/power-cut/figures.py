@@ -59,6 +59,8 @@ def print_report(r: dict[str, Any]) -> None:
         print(f"  {phase['name']:20}", *(f"{phase['offices'][k]:7.2f}" for k in ("p50", "p90", "last")), "|",
               *(f"{phase['spent'][k]:4.0%}" for k in ("computing", "kernel", "others", "disk", "idle", "stolen")))
     offices = r["timeline"]["offices"]
+    mixes = [o["steps"]["mixed"] - o["steps"]["closed"] for o in offices if {"mixed", "closed"} <= o["steps"].keys()]
+    print(f"from a town's own close to its last mix: median {statistics.median(mixes or [0]):.2f} s")
     print("elections", sum(len(office["terms"]) - 1 for office in offices))
     for office in sorted((o for o in offices if o["office"] in towns), key=lambda o: -o["steps"].get("closed", NEVER))[:6]:
         print("  closed late:", office["office"], office["machines"], office["voters"], office["steps"].get("closed"),
@@ -80,7 +82,7 @@ def print_service() -> None:
         before = within(columns[name], cut - 20, 20) / 2
         worst, start = min((within(columns[name], start), start) for start in range(cut, LAST_ARRIVAL - 9))
         print(f"{name}: {before:.0f} in ten seconds before the cut; the worst are from {start} s, with {worst / max(before, 1):.0%}")
-    print("unserved", dict(added("unserved", everybody)))
+    print("with a receipt", columns["served"].total(), "of", columns["came"].total(), "who had ended; unserved", added("unserved", everybody).most_common(6))
     print("retries", added("why", everybody).most_common(6))
     for label, names in [("kept a majority", kept)] + [(f"lost {n}", [town for town in towns if lost(town) == n]) for n in range(3)]:
         waits = added("waits", names)
@@ -92,41 +94,59 @@ def print_service() -> None:
               *(within(towns[town]["served"], start) for start in range(30, 260, 10)))
 
 
-def print_machine(machine: Path) -> int:
-    """Prints thousands of packets a second with servers and with voters, the dials among those, and how the time was spent."""
-    samples = [s for line in (machine / "samples.jsonl").read_text().splitlines() if line.endswith("}") and "cpu" in (s := json.loads(line))]
-
-    def grown(name: str, first: dict[str, Any], last: dict[str, Any]) -> int:
-        return sum(last["counted"][way + name][0] - first["counted"][way + name][0] for way in ("input_", "output_"))
-
-    cells = []
-    for start, end in ((40, cut), (cut, cut + 20), (cut + 20, back), (back, back + 20), (back + 20, LAST_ARRIVAL), (190, 230)):
-        span = [s for s in samples if start <= s["at"] <= end + 1]
-        if len(span) < 2:
-            cells.append(" " * 28)
-            continue
-        first, last = span[0], span[-1]
-        cpu = [b - a for a, b in zip(first["cpu"], last["cpu"])]
-        rates = (grown(name, first, last) / (last["at"] - first["at"]) / 1000 for name in ("servers", "voters", "voters_dials"))
-        queue = [trip for at, trip in round_trips[int(machine.name)] if start <= at <= end] or [0]
-        cells.append("{:3.0f} {:3.0f} {:4.1f}".format(*rates) + f" q{statistics.median(queue):<4.2f} i{100 * (cpu[3] + cpu[4]) // sum(cpu):<3} s{100 * cpu[7] // sum(cpu):<3}")
-    print(f"{machine.name:>2}", " | ".join(cells))
-    rush = [s for s in samples if 30 <= s["at"] <= LAST_ARRIVAL]
-    cpu = [b - a for a, b in zip(rush[0]["cpu"], rush[-1]["cpu"])]
-    stolen[int(machine.name)] = cpu[7] / sum(cpu)
-    whole = [s for s in samples if s["at"] <= (report["total_s"] + report["timeline"]["phases"][2]["origin_s"] if report else NEVER)]
-    return sum(whole[-1]["counted"][name][0] - whole[0]["counted"][name][0] for name in ("input_servers", "input_voters"))
+def samples_of(machine: Path) -> list[dict[str, Any]]:
+    lines = (machine / "samples.jsonl").read_text().splitlines()
+    return [sample for line in lines if line.endswith("}") and "cpu" in (sample := json.loads(line))]
 
 
-stolen: dict[int, float] = {}
+def packets(machine: int, start: float, end: float, *names: str) -> tuple[int, float]:
+    """Returns by how much some counters grew, and in how many seconds."""
+    span = [s for s in samples[machine] if start <= s["at"] <= end + 1]
+    if len(span) < 2:
+        return 0, 1
+    return sum(span[-1]["counted"][name][0] - span[0]["counted"][name][0] for name in names), span[-1]["at"] - span[0]["at"]
+
+
+def idle_and_stolen(machine: int, start: float, end: float) -> tuple[float, float]:
+    span = [s["cpu"] for s in samples[machine] if start <= s["at"] <= end + 1]
+    if len(span) < 2:
+        return 0, 0
+    ticks = [last - first for first, last in zip(span[0], span[-1])]
+    return (ticks[3] + ticks[4]) / sum(ticks), ticks[7] / sum(ticks)
+
+
+def print_machines() -> None:
+    print("thousands of packets a second with servers, with voters, and of voters' dials; the median round trip in s; % idle; % stolen")
+    spans = [(40, cut), (cut, cut + 20), (cut + 20, back), (back, back + 20), (back + 20, LAST_ARRIVAL), (190, 230)]
+    print("  ", " | ".join(f"{f'{start} to {end} s':28}" for start, end in spans))
+    for machine in samples:
+        cells = []
+        for start, end in spans:
+            grown = (packets(machine, start, end, "input_" + kind, "output_" + kind) for kind in ("servers", "voters", "voters_dials"))
+            trip = statistics.median([trip for at, trip in round_trips[machine] if start <= at <= end] or [0])
+            idle, stolen = idle_and_stolen(machine, start, end)
+            rates = "{:3.0f} {:3.0f} {:4.1f}".format(*(count / seconds / 1000 for count, seconds in grown))
+            cells.append(f"{rates} q{trip:.2f} i{100 * idle:<3.0f} s{100 * stolen:<3.0f}")
+        print(f"{machine:2}", " | ".join(cells))
+
+
+def print_costs() -> None:
+    """Packets are counted where they arrive, since a sender hands several to the kernel as one."""
+    def arrived(start: float, end: float) -> int:
+        return sum(packets(machine, start, end, "input_servers", "input_voters")[0] for machine in samples)
+
+    came = added("came", list(towns))
+    end = report["total_s"] + report["timeline"]["phases"][2]["origin_s"] if report else NEVER
+    print(f"packets for a voter: {arrived(40, 58) / within(came, 40, 18):.0f} before the cut, {arrived(0, end) / came.total():.0f} until the total")
+    stolen = [idle_and_stolen(machine, 30, LAST_ARRIVAL)[1] for machine in logs]
+    print(f"stolen from the servers in the rush: {statistics.mean(stolen):.0%}, at most {max(stolen):.0%}; over 30% from {sum(s > 0.3 for s in stolen)}")
+    warnings = (re.search(r'"level":"(?:WARN|ERROR)","msg":"([^"]{0,36})', line) for lines in logs.values() for line in lines)
+    print(Counter(warning[1] for warning in warnings if warning).most_common(10))
+
+
+samples = {int(machine.name): samples_of(machine) for machine in machines}
 if report:
     print_report(report)
 print_service()
-print("thousands of packets a second with servers, with voters, voters' dials; the median round trip in s; % idle; % stolen")
-print("before the cut | its first 20 s | its rest | 20 s after the return | until 180 s | 190 to 230 s")
-packets = sum(print_machine(machine) for machine in machines)
-print(f"packets for a voter, until the total: {packets / added('came', list(towns)).total():.0f}")
-servers = [stolen[machine] for machine in logs]
-print(f"stolen from the servers in the rush: {statistics.mean(servers):.0%}, at most {max(servers):.0%}")
-said = Counter(m[1] for lines in logs.values() for line in lines if (m := re.search(r'"level":"(?:WARN|ERROR)","msg":"([^"]{0,36})', line)))
-print(said.most_common(10))
+print_machines()
+print_costs()
