@@ -80,3 +80,4 @@ Its leader spent 19.6 of every 20 s in turns, entries took 9 to 15 s, and five r
 
 - The limiter's own queue read zero while the link was full, and we first reported drops without a queue. The packets waited in the tunnel, for 0.1 to 2 s. `sample.py` now times a dial to a closed port.
 - The gates dropped the sampler's dials, so runs 1 to 5 lack the metrics of just those replicas that were in trouble. It now dials as `monitor` does.
+- The tunnel can hold minutes of packets for a machine that is too slow, where we had meant a cap's queue to last a second. So a collapse is deeper here than behind a switch that drops, and it leaks into the next run. That voided run 17. The first ten seconds of every other run show no such packets, and from run 18 on the caps were lifted between runs.
