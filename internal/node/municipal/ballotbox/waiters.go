@@ -22,6 +22,9 @@ type waiters struct {
 	byPlace map[int][]Waiter
 	swept   int   // how many places the last sweep left
 	latest  []int // the places of some who have been logged since a ballot last was
+
+	// verdicts say of some logged requests whether they are genuine. They only save work, and are no part of the state.
+	verdicts map[federation.Request]bool
 }
 
 // maxWaiters is how many are kept of one credential. One would not do, since a door may have forged it.
@@ -76,7 +79,7 @@ func (b *Box) applyWaiters(r *wire.Reader) Event {
 		maps.DeleteFunc(all, func(voter int, kept []Waiter) bool {
 			return !slices.ContainsFunc(kept, func(w Waiter) bool { return w.Lanes&^b.Settled(voter) != 0 })
 		})
-		b.waiters.swept = len(all)
+		b.waiters.swept, b.waiters.verdicts = len(all), nil
 	}
 	return Event{}
 }
@@ -109,6 +112,19 @@ func (b *Box) Genuine(some []Waiter) (genuine []Waiter) {
 	return genuine
 }
 
+// isGenuine checks a logged request only once. In an overload its voter joins every few seconds, and each time it is asked about.
+func (b *Box) isGenuine(logged Waiter) bool {
+	verdict, isKnown := b.waiters.verdicts[logged.Request]
+	if !isKnown {
+		if b.waiters.verdicts == nil {
+			b.waiters.verdicts = map[federation.Request]bool{}
+		}
+		verdict = len(b.Genuine([]Waiter{logged})) > 0
+		b.waiters.verdicts[logged.Request] = verdict
+	}
+	return verdict
+}
+
 // Unlogged returns the lanes in which a close should list a waiter who is entitled, and for which the log has no genuine request of that voter.
 func (b *Box) Unlogged(voter int, w Waiter) federation.Lanes {
 	if b.Cheated(voter) {
@@ -117,7 +133,7 @@ func (b *Box) Unlogged(voter int, w Waiter) federation.Lanes {
 	lanes := w.Lanes & w.Request.Lanes &^ b.Settled(voter)
 	for _, logged := range b.waiters.byPlace[voter] {
 		covers := lanes & logged.Lanes & logged.Request.Lanes
-		if covers != 0 && (logged.Request == w.Request || len(b.Genuine([]Waiter{logged})) > 0) {
+		if covers != 0 && (logged.Request == w.Request || b.isGenuine(logged)) {
 			lanes &^= covers
 		}
 	}

@@ -30,6 +30,32 @@ func TestForgedWaitersNeitherStandForAGenuineOneNorPushItOut(t *testing.T) {
 	}
 }
 
+// In an overload each voter joins again and again, with a new request. A check of a signature allocates, and so can be counted.
+func TestALoggedRequestIsCheckedOnceHoweverOftenItsVoterJoins(t *testing.T) {
+	f := townUnder(federation.LineageVersion)
+	b := New(f.Manifest, 0, f.Rolls[0], f.Secrets[0][0].Gateway)
+	var joins [2]Waiter
+	for i := range joins {
+		join := protocol.Join{Lanes: 1}
+		join.Salt[0] = byte(i)
+		join.Sign(f.Manifest, 0, new(f.Credentials[0][0].Key()))
+		joins[i] = Waiter{Lanes: 1, Request: join.Request(f.Manifest)}
+	}
+	forged, voter := joins[0], b.voterOf(&joins[0].Request)
+	forged.Request.Rest[0]++
+	for logged, want := range []federation.Lanes{1, 0} {
+		_, _, r := split(WaitersEntry([]Waiter{forged, joins[0]}[logged:][:1]))
+		b.applyWaiters(r)
+		if allocations := testing.AllocsPerRun(10, func() {
+			if got := b.Unlogged(voter, joins[1]); got != want {
+				t.Errorf("with %d logged requests she is unlogged in %v", logged+1, got)
+			}
+		}); allocations > 0 {
+			t.Errorf("with %d logged requests each further join is checked against them", logged+1)
+		}
+	}
+}
+
 // A lying leader fills its close with copies of one request, so that there is no room for the waiter that it has left out.
 func TestACloseWithNoRoomForAWaiterSaysThatVotersAreUncounted(t *testing.T) {
 	f := townUnder(federation.LineageVersion)
