@@ -5,7 +5,7 @@
 At full size the servers sent or took 162 packets for each voter, and packets [run out first](where-the-time-goes.md). The target was 100. For the servers' CPU it was 0.7 of release 0.11.0's.
 Since that release, [a safety fix](tickets.md) had also raised the limits of `TestWhatAVoterCosts`.
 
-**Both targets are missed.** On one machine a voter now takes 137 packets in place of 153. The test's limits are back, and those of the towns are below 0.11.0's.
+**Both targets are missed.** On one machine a voter now takes 137 packets in place of 153, and 0.96 of 0.11.0's CPU. The test's limits are back, and those of the towns are below 0.11.0's.
 
 ## Method
 
@@ -53,6 +53,8 @@ Each row has those above it. The commits of others that landed meanwhile are in 
 | A record fills 13 packets, and not 13.6 | A megabyte takes 830 packets in place of 855. That is about 1 for a voter, which the slice cannot resolve | 139.6 | `TestALongMessageLeavesInFullPackets` |
 | The door does the same for a voter's answer | Its acknowledgements: 6.6 to 4.8 | 137.2 | `TestADoorSparesItself…` |
 
+On twelve machines, one region had 102 packets for a voter with 0.11.0, 107 with 63bc5baf, and 102 with the first change and the work of others. Each is one calm span of 18 s. That count is over all machines, and cannot be compared with the 162. The other three changes were not counted there.
+
 No test of CI counts the whole of a voter's packets, since that count depends on the machine's load.
 
 ### Joins
@@ -98,3 +100,40 @@ The first two were measured by the loopback's size alone, with the voters' route
 | Longer packets between servers | 10 on the Internet, and 55 in a data centre, as measured above | The promise that [a path which loses long packets](bugs/leader-loses-long-packets.md) costs nothing. A link can fall back, but only after some seconds, and within an office that is a failover |
 | No copies to the ten spare keepers during a rush | About 30, by the table | A spare would first need all that it has missed, so an office would wait longer after a keeper's death. The packets would also only come later |
 | A roster of only her neighbours, and shorter receipts | About 9, [by an earlier count](event-cost.md#what-failed-or-was-not-built) | Both change what a voter verifies |
+
+## The CPU
+
+`rush.json` ran in turn with both builds, on 32 idle cores of an AMD EPYC. The new build is abaa588f, which also has all other work since 0.11.0. All six runs passed, and 89.4% of the ballots were shuffled jointly in each.
+
+| | 0.11.0 | abaa588f |
+| --- | --- | --- |
+| All servers' CPU for a voter, ms | 6.18, 6.05, 5.91 | **5.82, 5.85, 5.75** |
+| The same at the largest office | 3.36, 3.32, 3.24 | 3.36, 3.42, 3.33 |
+| `service_s.p99` | 1.03, 1.13, 1.00 | 0.97, 0.99, 0.98 |
+| Seconds for which the cores waited for their host | 17, 139, 32 | 19, 19, 13 |
+
+That is **0.96** of 0.11.0's, against a target of 0.7. No change was timed by itself.
+
+**What stands in the way is a flat profile.** This one is of the slice's replicas, with 19,900 samples, and with the first design for joins. No row is near the 27% that are missing.
+
+| Part | Share | Why it stays |
+| --- | --- | --- |
+| Handshakes | 15% | Half is X25519 and ML-KEM in Go's own TLS |
+| Reading links, with the turns that follow | 14% | About 4 messages for a voter, each of which wakes a process |
+| Voters' connections, frames and turns | 13% | |
+| Ballots, shuffles and mixes | 10% | Each replica checks for itself |
+| Go's scheduler and monitor thread | 9% | The same wake-ups |
+| Keepers' checks, writes and reports | 8% | Two signatures and a sync for each piece |
+| Collecting garbage | 5% | Less often [gained nothing](wake-ups.md#what-failed) |
+| Writes to guestbooks and logs | 4% | |
+| Writing to links | 4% | |
+| The rehearsal's simulated distance | 3%, and its wake-ups | No real replica has it |
+| The signature of a join | 2% | |
+| Timers, and all else | 13% | |
+
+Two things had been added since 0.11.0 without being measured.
+
+| | In that profile | What was done |
+| --- | --- | --- |
+| `paceAppend` and `progressOf`, for each append | Under 0.05% | Nothing |
+| `WebSocket.keepWatch`, for each write to a voter | 0.2% to set its timer, and 0.2% when that rang, without the wake-up | It rang once for each browser, between its briefing and its join. A briefing no longer sets it |

@@ -384,6 +384,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [What a wallet kept of a withdrawn ballot hindered its voter](reinstated-voter-is-hindered.md)
 - [Rejected envelopes showed voters' choices](rejected-envelopes-showed-choices.md)
 - [Voters who kept rejoining held a final batch whose floor needed one of them](rejoins-hold-a-bare-floor.md)
+- [Voters who joined again and again took a city's turns](rejoins-were-checked-again-and-again.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
