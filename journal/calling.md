@@ -69,15 +69,28 @@ All have the links of `narrow-surge-3`, and the seeds 51 to 53. Old (8293190c) a
 The runs without a report were stopped after 165 s. So were all those of two more cases, a majority that is dead for 25 s and 150 ms more on every link.
 The hanging replicas stand in for the disk that once stalled, since a rehearsal cannot slow a disk. Neither rule collapsed as that run did, so its cause is still unknown.
 
+### A majority that is dead for 25 s
+
+This case has the surge of `narrow-surge-3`, and its outage ends at the closing time. Each row is one run with the seed 44, on a busy machine and beside other rehearsals. All three were void, since the cores were full for a moment of the surge, so they are only a lead.
+
+| Rule | Served a second | Dials a voter | Met the hard stop | `narrow-surge-3`, the same seed |
+| --- | --- | --- | --- | --- |
+| Old (63bc5baf) | 59 | 33 | 5,625 | Not run |
+| New (41f329fe) | 72 | 22 | 4,486 | 148, and 89 in the worst ten seconds |
+| [With a fourfold guess at a hidden crowd](calling-fourfold.patch) | 59 | 23 | 5,693 | 135, and 57 |
+
+**Near a closing time the room still needs a leader.** A sheet then lives 30 s at most, so the whole crowd had left the room before the majority was back. The new leader took it in again, but needed 40 s of steps back to learn the density, and served about 100 a second meanwhile. A bolder guess left the office idle for 10 s, and was not kept.
+After the hard stop, those who were left waited in the room for up to a minute more, only to be told of the close. The patch ignores strain once all lanes are closed, which did not shorten that.
+
 ## On many machines
 
 One run of 520b7a93 had 156 offices on seven servers, of which one lost power and two were short of packets. Hosts stole 17%. **It was worse than one run of the old rule, and worse than one without a room.** The city served 11 to 15% of its arrivals during the cut, where the old rule had served 38 to 50%. From 165 s its crowd came in, the leader had 128 runs under way, and it did not recover.
 
-That scenario has a last call of 4 min, so a voter heeds the room for 2 min. By the times, the queue left the room by its own clock. The seats now stay in force until the line is short, and no longer follow the luckiest second. Both changes came after all the rehearsals above.
+That scenario has a last call of 4 min, so a voter heeds the room for 2 min. By the times, the queue left the room by its own clock. The seats now stay in force until the line is short, and no longer follow the luckiest second. Both changes came after the table of seeds 51 to 53.
 
 ## What is left
 
-- Without a leader, the last sheet goes on calling at four fifths of the pace for a minute, and calls everybody within two. Those voters are then only as quiet as their own pauses make them. To hold them longer takes a sheet that one replica can renew, and so one liar.
+- Without a leader, the last sheet goes on calling at four fifths of the pace for a minute, and calls everybody within two, or within 30 s near a closing time. Those voters are then only as quiet as their own pauses make them. To hold them longer takes a sheet that one replica can renew, and so one liar.
 - A leader that lies can [still hold its voters](bugs/sheet-outlived-its-liar.md).
 - Without a room, the leader still takes a full share of the voters (*leader-takes-a-full-share*).
 - A room opens only for full links. No rehearsal with too few processors was run again.
