@@ -88,8 +88,11 @@ One run of 520b7a93 had 156 offices on seven servers, of which one lost power an
 
 That scenario has a last call of 4 min, so a voter heeds the room for 2 min. By the times, the queue left the room by its own clock. The seats now stay in force until the line is short, and no longer follow the luckiest second. Both changes came after the table of seeds 51 to 53.
 
+One run of 7d6aea44, which has both, was at a third of the full size. Hosts stole 17%, and half of the city's leader. It did not collapse, but levelled off at 58% of its earlier service, with a p99 over 154 s. The room held 100,000 at the city, and all voters sent 113,000 first packets a second. It was stopped at 240 s.
+
 ## What is left
 
+- A leader reads no sheet from the billboard. After a whole office has restarted, those who had read the last one wait until it calls them, even at an idle town.
 - Without a leader, the last sheet goes on calling at four fifths of the pace for a minute, and calls everybody within two, or within 30 s near a closing time. Those voters are then only as quiet as their own pauses make them. To hold them longer takes a sheet that one replica can renew, and so one liar.
 - A leader that lies can [still hold its voters](bugs/sheet-outlived-its-liar.md).
 - Without a room, the leader still takes a full share of the voters (*leader-takes-a-full-share*).

@@ -24,8 +24,7 @@ const (
 	LeastLastCall = 4 * timing.LongWait
 	// maxSheet is room for one signed sheet.
 	maxSheet = 1 << 10
-	// pinnedFor is how long the billboard keeps a sheet that no newer one follows, unless it holds voters. That one stays
-	// for its whole life, or newcomers would dial an office that has lost its leader, and pass those who wait.
+	// pinnedFor is how long the billboard keeps a sheet that no newer one follows.
 	pinnedFor = 20 * time.Second
 )
 
@@ -41,8 +40,8 @@ type Billboard struct {
 }
 
 type pinned struct {
-	at, until time.Time
-	signed    []byte
+	at, came time.Time
+	signed   []byte
 }
 
 func (b *Billboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -75,11 +74,7 @@ func (b *Billboard) Pin(encoded []byte, now time.Time) bool {
 		b.sheets = map[int]pinned{}
 	}
 	if sheet.At.After(b.sheets[office].at) { // anybody can post an old one again
-		kept := pinnedFor
-		if sheet.Lag > 0 {
-			kept = min(max(kept, sheet.Life), protocol.LongestLife)
-		}
-		b.sheets[office], b.made = pinned{sheet.At, now.Add(kept), encoded}, time.Time{}
+		b.sheets[office], b.made = pinned{sheet.At, now, encoded}, time.Time{}
 	}
 	return !sheet.At.IsZero()
 }
@@ -93,7 +88,7 @@ func (b *Billboard) File(now time.Time) []byte {
 	}
 	b.file, b.made = nil, now
 	for _, office := range slices.Sorted(maps.Keys(b.sheets)) {
-		if p := b.sheets[office]; now.Before(p.until) {
+		if p := b.sheets[office]; now.Sub(p.came) < pinnedFor {
 			b.file = append(b.file, p.signed...)
 		}
 	}

@@ -214,14 +214,13 @@ func TestAFloodSlowsTheCallingAndNeverStopsIt(t *testing.T) {
 	}
 }
 
-func TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet(t *testing.T) {
+// An office whose replicas have all restarted knows nothing of its last sheet, and may be idle.
+func TestASheetThatNobodyRenewsSoonHoldsNoNewcomer(t *testing.T) {
 	f, now := federationtest.New(federationtest.Flat(40)), federationtest.Opens
-	for age, want := range map[time.Duration]bool{time.Minute: true, protocol.LongestLife: false} {
-		billboard := &Billboard{Manifest: f.Manifest}
-		billboard.Pin(signedBy(f, protocol.Sheet{At: now, Lag: time.Minute, Life: protocol.LongestLife}, 0, 0, 1).Append(nil), now)
-		if shown := len(billboard.File(now.Add(age))) > 0; shown != want {
-			t.Errorf("after %v the sheet is shown: %t", age, shown)
-		}
+	billboard := &Billboard{Manifest: f.Manifest}
+	billboard.Pin(signedBy(f, protocol.Sheet{At: now, Lag: time.Minute, Life: protocol.LongestLife}, 0, 0, 1).Append(nil), now)
+	if len(billboard.File(now.Add(pinnedFor))) > 0 {
+		t.Error("the billboard still shows it")
 	}
 }
 

@@ -4,10 +4,12 @@
 
 **How it showed.** Within 20 s the retries of a city's waiting voters rose elevenfold, and two doors dropped 1.7 million dials. The city then had no leader for 21 s.
 
-**Cause.** Called voters who could not get in looked like turns that nobody had, so the leader called faster. No call could be taken back. Without a leader the billboard dropped the last sheet after 20 s, and newcomers dialled at once. A new leader did not count those who joined in its first seconds, and made the same mistake.
+**Cause.** Called voters who could not get in looked like turns that nobody had, so the leader called faster. No call could be taken back. A new leader did not count those who joined in its first seconds, and made the same mistake.
 
-**Fix.** While doors hold voters back, the leader trusts only those who get in within 3 s of their call. If most are later, it takes the call back. The billboard shows a sheet for its whole life. [The design](../calling.md) has the numbers.
+**Fix.** While doors hold voters back, the leader trusts only those who get in within 3 s of their call. If most are later, it takes the call back. [The design](../calling.md) has the numbers.
 
-**Cost.** A voter whose call is taken back has dialled in vain, so `narrow-surge-3` takes 1.7 to 2.2 dials a voter in place of 1.6 to 1.7. A flood that keeps nearly all voters out also slows the calling to a quarter of a batch a second. If a whole office restarts, its last sheet can hold newcomers for 2 min in place of 20 s.
+**Cost.** A voter whose call is taken back has dialled in vain, so `narrow-surge-3` takes 1.7 to 2.2 dials a voter in place of 1.6 to 1.7. A flood that keeps nearly all voters out also slows the calling to a quarter of a batch a second.
 
-**Tests.** In `room`: `TestDoorsThatDropDialsDoNotEmptyTheRoom`, `TestACrowdThatTheDoorsHideIsTakenIntoTheRoom`, `TestVotersWhoAreSlowToComeDoNotPassForEmptyTurns`, `TestANewLeaderTakesTheCrowdOfAnOutageIntoTheRoom` and `TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet`.
+**What failed on the way.** The billboard showed a sheet for its whole life, so that newcomers would wait too while an office has no leader. A model that had not written that restarted all of a town's replicas. None knew of the sheet, and a newcomer waited 59 s at an idle town. It was taken back, and such newcomers go by their own pauses.
+
+**Tests.** In `room`: `TestDoorsThatDropDialsDoNotEmptyTheRoom`, `TestACrowdThatTheDoorsHideIsTakenIntoTheRoom`, `TestVotersWhoAreSlowToComeDoNotPassForEmptyTurns`, `TestANewLeaderTakesTheCrowdOfAnOutageIntoTheRoom` and `TestASheetThatNobodyRenewsSoonHoldsNoNewcomer`.
