@@ -54,7 +54,7 @@ Two sets of twelve machines, a and b, ran side by side. We stopped each run once
 | 13 | About a1525b38: spare keepers are paced | B, 110102, b | 23%, 48% | 9% | over 153 s | 19 | 82% had one at 245 s |
 | 14 | The same | B, 110102, a | 11%, 23% | 52% | 135 s | 15 | All by 230 s |
 
-"All" are those who stayed. Five more starts were void by our mistakes or were dropped within seconds of their opening: two had too little time before it, one lacked its program, one had two opening times, and one with caps of 85,000 made way for run 6.
+"All" are those who stayed. Five more starts were void by our mistakes or were dropped soon after their opening: two had too little time before it, one lacked its program, one had two opening times, and one with caps of 85,000 made way for run 6.
 
 **So one dark machine of seven and two caps of 70,000 collapse 0.11.0,** at the power's return. With two dark machines, 63bc5baf collapsed as well. We tried no higher cap, so a smaller shortage may be enough.
 
@@ -76,7 +76,25 @@ But the second town then committed nothing for 50 s, since one keeper of a bare 
 **A crowd that gets in can fill the leader's turns.** In run 11 the city's voters left the waiting room from about 165 s, since a voter heeds it only until two minutes before the closing time that is sure for her. Some 20,000 were then at its doors, and the city served 20 to 300 a second from 240 to 360 s with all other towns done.
 Its leader spent 19.6 of every 20 s in turns, entries took 9 to 15 s, and five runs in six were void. Voters were told that there was no leader, and joined again every 3 s. In samples of the leader's stack, a third of the turns went on checking a logged request's signature anew for each such join.
 
-### Our wrong guesses
+## A third of the federation
+
+All these runs were on one set of 37 machines, one after another.
+
+| Run | Build | Scenario, seed | Stolen | Worst ten seconds | Wait, p99 | Handovers | How it ended |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | 5746c55d, before spare keepers were paced | B, 110201 | 12%, 31% | 38% | 125 s | 82 | 99.998% were counted, and every receipt was in the total. There were 14 violations |
+| 16 | 0.11.0 | B, 110202 | 15%, 54% | **23%,** of a service that had already fallen by a fifth | never | 1,249 | **63% had a receipt at 400 s,** when we stopped it. Two towns had not closed |
+| 17 | About e3a7716d | B, 110202 | 17%, 62% | | | | **Void:** the tunnel was still delivering run 16's packets to five machines. It served 33 to 60% of its arrivals, and 73% had a receipt at 350 s |
+| 18 | 7d6aea44 | C, 110203 | 17%, 47% | 58%, of a service that had already fallen by a fifth | over 154 s | 240 | 88% had a receipt at 240 s, when we stopped it. Machine 2 had started 15 s late, by our mistake. An earlier start was dropped for run 17's packets |
+
+**In run 15 the cut did little harm, and the return did.** The service was 84 to 101% while the machines were dark, and 38 to 52% from their return until the last arrival. Towns that had lost nothing waited as long as those that had lost a replica.
+The first burst was short, at 58 MB/s for eight seconds. But from then on the servers sent each other 348,000 times a second in place of 205,000, for half as many voters, and their machines were only 8 to 25% idle. By our reading, leaders of small towns too then sent each entry to all their keepers, and more voters lodged.
+
+Twelve of its towns closed only at the hard stop, for a reported interruption that never ended. Its violations were three false marks of a wait that was cut short, and six punctual voters who were listed and not served. Four of those had joined at a follower that had lost its leader, which the leader did not notice.
+
+**In run 18 the city was behind from 20 s on.** Its leader's host took half of that machine's time, and the leader's turns took 55 to 90% of each second. Its link had no queue, so it did not hand over, although a follower's machine was half idle.
+
+## Our wrong guesses
 
 - The limiter's own queue read zero while the link was full, and we first reported drops without a queue. The packets waited in the tunnel, for 0.1 to 2 s. `sample.py` now times a dial to a closed port.
 - The gates dropped the sampler's dials, so runs 1 to 5 lack the metrics of just those replicas that were in trouble. It now dials as `monitor` does.
