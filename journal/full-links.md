@@ -27,6 +27,19 @@ Twenty towns on ten pretended machines take 240 voters a second. A machine's lin
 
 On twelve machines the hosts decide more than these changes do, so those rows are weak evidence.
 
+## With all changes
+
+These builds also had other work, on heartbeats and on the close.
+
+| Case | Result |
+| --- | --- |
+| The power cut of 45 s | All 16,872 were served. The three towns had a leader after 5 to 6 s, and served after 9, 11 and **16 s**. The last closed at its hard stop |
+| The same with only the first two changes, on an idle host: two seeds at 9,000, and two at 7,500 | All were served, and every receipt was in the total. That came 39 s after the closing time once, and otherwise 2 s after the hard stop |
+| A cut of 90 s | All 30,229 were served, and the two towns were back after 8 and 10 s. The p99 was 11 s |
+| Two machines at 40% for 30 s | p99 20 s, with 18 handovers |
+| One is dark, at 7,500 | p99 33 s, with 20 handovers |
+| All links at 55% for 30 s | **Service fell to 1% for ten seconds.** It was back at the rate of arrivals within 15 s of the shortage's end, but the p99 was 94 s. One town had not closed 5 s after its hard stop |
+
 ## The reactions, on and off
 
 | Reaction | Case | On | Off | Verdict |
