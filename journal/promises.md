@@ -246,3 +246,7 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Not yet |
 | `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Not yet |
 | `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Not yet |
+
+## A promise that the firm deadline has narrowed
+
+"A voter who is back before the closing time is served" and "using a second device costs no vote" now have [one exception](../docs/guarantees.md#unseen-outages). It needs a plan that names `deadline`, a first try that reached no server, an outage that the office has not seen, and a second device after the deadline. That device sends the same bytes as a latecomer's, so [no rule can serve one and refuse the other](bugs/vote-after-the-deadline-counted.md#punctual-voters-were-refused). A plan that names `closes` keeps both promises whole.

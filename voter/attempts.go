@@ -53,9 +53,12 @@ func (a *Attempt) note(tried time.Time, hours time.Duration) {
 	a.Tried = a.Tried[max(len(a.Tried)-maxTried, 0):]
 }
 
-// triedBetween reports whether one of the attempt's times lies between two, by the device's clock.
-func (a *Attempt) triedBetween(from, to time.Time) bool {
-	return slices.ContainsFunc(a.Tried, func(t int64) bool { return from.UnixMilli() <= t && t <= to.UnixMilli() })
+// triedBetween returns the first of the attempt's times that lies between two, by the device's clock.
+func (a *Attempt) triedBetween(from, to time.Time) (tried time.Time, found bool) {
+	if i := slices.IndexFunc(a.Tried, func(t int64) bool { return from.UnixMilli() <= t && t <= to.UnixMilli() }); i >= 0 {
+		return time.UnixMilli(a.Tried[i]), true
+	}
+	return time.Time{}, false
 }
 
 func appendAttempt(b []byte, a Attempt) []byte {

@@ -17,7 +17,8 @@ func TestTheTimesThatAnAttemptDropsDecideNothing(t *testing.T) {
 			all.Tried = append(all.Tried, tried)
 		}
 		for opens := time.UnixMilli(0); opens.UnixMilli() < span; opens = opens.Add(time.Millisecond) {
-			if lastCall := opens.Add(hours); kept.triedBetween(opens, lastCall) != all.triedBetween(opens, lastCall) {
+			_, inKept := kept.triedBetween(opens, opens.Add(hours))
+			if _, inAll := all.triedBetween(opens, opens.Add(hours)); inKept != inAll {
 				t.Fatalf("%v and %v differ on a vote that opens at %d", kept.Tried, all.Tried, opens.UnixMilli())
 			}
 		}

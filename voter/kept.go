@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"referendum/federation"
 	"referendum/internal/base/plainjson"
 )
 
@@ -97,17 +96,6 @@ func (c *Config) askingSince(referendum int, now time.Time) time.Time {
 		return now
 	}
 	return c.Cast.Add(-time.Duration(c.Earlier[referendum]) * time.Millisecond)
-}
-
-// earlierIn returns the field Earlier of a join for some lanes. It counts back from Cast, and so is empty if a ticket dates this visit in its place.
-func (c *Config) earlierIn(lanes federation.Lanes) (earlier []time.Duration) {
-	if len(c.Earlier) == 0 || !c.Began.Equal(c.Cast) || c.Manifest.Version < federation.SteadyVersion {
-		return nil
-	}
-	for _, referendum := range c.office().ReferendaOf(lanes) {
-		earlier = append(earlier, time.Duration(c.Earlier[referendum])*time.Millisecond)
-	}
-	return earlier
 }
 
 // keepTrying notes that the device is still trying, unless it has just done so.

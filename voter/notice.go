@@ -19,6 +19,7 @@ import (
 type errand struct {
 	lanes   federation.Lanes // in which the voter began in time, and that have no answer yet
 	undated federation.Lanes // in which an earlier visit began, which may have been in time
+	open    federation.Lanes // of which some replica has said that the closing time is yet to come
 	// unknown are those that no majority has dated. The wallet does not keep that, so the next visit has them dated anew.
 	unknown federation.Lanes
 	// refused are all that it began for. Unless it is the last, it runs while the voter stays for a held ballot, and is never given up.
@@ -242,13 +243,19 @@ func (s *Session) dateAttempts(noted *protocol.Noted, signer int) {
 		opens, lastCall := s.config.Manifest.Referenda[referendum].Opens, s.config.Manifest.Mixing.LastCallBefore(noted.Closes[lane])
 		// A try before the opening was kept out of nothing. This visit has gone on until now.
 		a := s.wallet.attempt(referendum)
-		said := dating{lane, a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead)) || !thisVisit.After(lastCall)}
+		tried, found := a.triedBetween(opens.Add(deviceAhead), lastCall.Add(deviceAhead))
+		said := dating{lane, found || !thisVisit.After(lastCall)}
 		e.datings[said] |= 1 << signer
+		if noted.Clock.Before(noted.Closes[lane]) {
+			e.open |= federation.Lane(lane)
+		}
 		if bits.OnesCount32(e.datings[said]) < s.config.office().Majority() {
 			continue
 		}
 		e.undated &^= federation.Lane(lane)
-		if said.inTime {
+		if found && e.open.Has(lane) && s.mayAskAsPunctual(lane) { // an open office takes no notice, but it takes her vote
+			s.askAsPunctual(lane, tried)
+		} else if said.inTime {
 			inTime |= federation.Lane(lane)
 		}
 	}

@@ -91,7 +91,7 @@ func (s *Session) joinFrame() []byte {
 		s.join.Sign(c.Manifest, c.Office, &c.Key)
 		s.told, s.trust.mark = false, protocol.MarkOf(c.Manifest, new(s.join.Request(c.Manifest)))
 	}
-	s.join.Waited, s.join.Earlier, s.join.Ticket = s.now-s.started, c.earlierIn(s.join.Lanes), s.wallet.Ticket
+	s.join.Waited, s.join.Earlier, s.join.Ticket = s.now-s.started, s.earlierIn(s.join.Lanes), s.wallet.Ticket
 	s.join.Page, s.join.Shared = c.Household != nil, c.household().Votes > 1
 	return s.join.Frame()
 }

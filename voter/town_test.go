@@ -32,6 +32,10 @@ const (
 var lanvale = lanvaleUnder(federation.Version)
 
 func lanvaleUnder(version int) *federationtest.Federation {
+	return federationtest.New(lanvaleSpec(version))
+}
+
+func lanvaleSpec(version int) federationtest.Spec {
 	spec := federationtest.Flat(400, 1, 1, 1)
 	spec.Version = version
 	spec.Mixing = federation.Mixing{Batch: batch, Floor: federation.MinFloor, Patience: 10 * time.Second, LastCall: time.Minute}
@@ -41,7 +45,7 @@ func lanvaleUnder(version int) *federationtest.Federation {
 		{ID: "park", Question: "Park?", Opens: opens, Closes: opens.Add(closes)},
 		{ID: "later", Question: "Later?", Opens: opens.Add(2 * closes), Closes: opens.Add(3 * closes)},
 	}
-	return federationtest.New(spec)
+	return spec
 }
 
 // A town is real offices and voters in simulated time. Every effect of every
@@ -77,9 +81,11 @@ func newTown(t *testing.T) *town {
 }
 
 // newVillage returns one in which nobody has voted.
-func newVillage(t *testing.T) *town {
+func newVillage(t *testing.T) *town { return newVillageOf(t, lanvale) }
+
+func newVillageOf(t *testing.T, vote *federationtest.Federation) *town {
 	w := &town{t: t, seen: map[*simulation.Voter][]voter.Progress{}, drawn: map[[32]byte]bool{}}
-	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: lanvale, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
+	w.Simulation = simulation.New(simulation.Config{Seed: 1, Federation: vote, WrapSession: func(v *simulation.Voter, s simulation.Session) simulation.Session {
 		return &watched{Session: s, town: w, voter: v}
 	}})
 	w.Run(2 * time.Second)

@@ -15,3 +15,19 @@
 **Cost.** Nine bytes for each question in the manifest. After trouble around last call, honest latecomers still count until the closing time. A punctual voter whose first device reached no server, in an outage that the office has not seen, is refused on a second device. She can still vote on the first. A latecomer who lies about her date is believed, as before. A manifest of version 6 does not say what its plan named, so it behaves as before.
 
 **Tests.** The script `line/testdata/deadline.txt`, and `setup.TestAPlanMayNameTheVotersDeadline`.
+
+## Punctual voters were refused
+
+**Found by** another model that had not written the code, on real processes. The fix above had caused it.
+
+**How it showed.** A voter cast 6 s before the deadline while her own network was down, and was back on the same wallet 16 s before the closing time. She was refused if the question had been extended, if her clock was wrong by minutes, or if her try had ended over two minutes before the deadline. `vote` then said that she had begun in time, and the open office declined her notice.
+
+**Cause.** A device carries a date over a break only by its own clock and the manifest's planned hours. That had mattered only after the closing time. The errand that leaves a notice dates her rightly, by a majority's clocks and hours, but it never asked for a vote.
+
+**Fix.** That one dating now serves both ends. If it finds her punctual in a firm lane that is still open, she joins again, once, and the join's field `Earlier` has her date. That field was chosen over a longer `Waited`, which dates every question at once, and which an office takes for time in which it kept her out.
+
+**Cost.** She is served after two refusals and a majority's dating, which is four more dials. If she also votes in a question that was not refused, she is dated only when that has its answer. Should the closing time pass meanwhile, she leaves a notice.
+
+**What is left.** A second device that knows nothing of her first try is refused, since it cannot be told from a latecomer's. The guarantees now [say so](../../docs/guarantees.md#unseen-outages).
+
+**Test.** `voter.TestAPunctualVoterGetsPastAFirmDeadline`.
