@@ -50,6 +50,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [office-time](office-time.md) | Other offices have a say in an office's time | Current |
 | [lost-time](lost-time.md) | The close makes up lost time | Superseded in part: [owning-up](owning-up.md) replaced what a seal may say, and [close-by-gaps](close-by-gaps.md) how the time is kept |
 | [owning-up](owning-up.md) | What a seal says of those who may have been kept out, and what one full door costs | Current |
+| [last-mix](last-mix.md) | Each step from the close to the total, two waits that were removed, and why the total is no sooner | Current |
 | [sooner-total](sooner-total.md) | Why a rush's total took 31 s, what a close costs, why a province's comes later than in 0.10.0, and what still stands between it and 1.5 s | Current |
 | [late-seals](late-seals.md) | Why a full-size total took 30 s, and the signs of a blackout that a restart, a failover or a result had lost | Current |
 | [second-chance](second-chance.md) | The final batch may run again | Superseded by [reserve](reserve.md), and then by [pool](pool.md) |
