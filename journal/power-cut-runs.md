@@ -86,6 +86,7 @@ All these runs were on one set of 37 machines, one after another.
 | 16 | 0.11.0 | B, 110202 | 15%, 54% | **23%,** of a service that had already fallen by a fifth | never | 1,249 | **63% had a receipt at 400 s,** when we stopped it. Two towns had not closed |
 | 17 | About e3a7716d | B, 110202 | 17%, 62% | | | | **Void:** the tunnel was still delivering run 16's packets to five machines. It served 33 to 60% of its arrivals, and 73% had a receipt at 350 s |
 | 18 | 7d6aea44 | C, 110203 | 17%, 47% | 58%, of a service that had already fallen by a fifth | over 154 s | 240 | 88% had a receipt at 240 s, when we stopped it. Machine 2 had started 15 s late, by our mistake. An earlier start was dropped for run 17's packets |
+| 19 | 0.11.0 | C, 110204 | 15%, 29% | **14%** | never | 1,986 | **90% had a receipt at 560 s,** when we stopped it before its audit. Over 38,000 had been kept out |
 
 **In run 15 the cut did little harm, and the return did.** The service was 84 to 101% while the machines were dark, and 38 to 52% from their return until the last arrival. Towns that had lost nothing waited as long as those that had lost a replica.
 The first burst was short, at 58 MB/s for eight seconds. But from then on the servers sent each other 348,000 times a second in place of 205,000, for half as many voters, and their machines were only 8 to 25% idle. By our reading, leaders of small towns too then sent each entry to all their keepers, and more voters lodged.

@@ -75,7 +75,7 @@ def print_service() -> None:
     city = max(towns, key=lambda town: towns[town]["came"].total())
     columns |= {"kept came": added("came", kept), "kept got": added("served", kept), "city came": towns[city]["came"], "city got": towns[city]["served"]}
     print("from s", *(f"{what:>9}" for what in columns))
-    for start in range(20, 400, 10):
+    for start in range(20, 600, 10):
         if start < LAST_ARRIVAL or within(columns["served"], start) > 200:
             print(f"{start:6}", *(f"{within(count, start):9}" for count in columns.values()))
     for name in ("served", "kept got"):
