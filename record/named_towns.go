@@ -61,6 +61,15 @@ func (s *Seal) withdrawInGaps(m *federation.Manifest, towns []int) {
 	}
 }
 
+// WithWithdrawn returns a copy of the seal that names those of some withdrawn towns that have failed, as no seal of 0.11.0 does.
+// It is for deciding, and nobody has signed it.
+func (s *Seal) WithWithdrawn(m *federation.Manifest, towns []int) *Seal {
+	named := *s
+	named.WithdrawnAt = slices.Clone(s.WithdrawnAt)
+	named.withdrawInGaps(m, towns)
+	return &named
+}
+
 // namedAsWithdrawn adds up the electorates of some of the towns in WithdrawnAt.
 func (s *Seal) namedAsWithdrawn(m *federation.Manifest, takes func(town int) bool) (electorate uint64) {
 	for _, town := range s.WithdrawnAt {

@@ -25,3 +25,19 @@
 **What is left.** Where 0.11.0 has sealed the total, the result shows that town as failed, and not as withdrawn. A count that 0.11.0 has taken shows in the provisional result until its recount, a certificate that is already filed stands, and neither recount can know of the withdrawal. These cases were tested in packages, and not on real processes.
 
 **Tests.** `rollup.TestTheDistrictNamesAWithdrawnTownWhoseParentHadMissedThat`, `rollup.TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal` and `canvass.TestAWithdrawalThatOnlyTheDistrictsLogHasKeepsATownsPaperOut`.
+
+## The void vote was still certified
+
+**Found by** another model that had not written the code, on real processes.
+
+**How it showed.** Under 0.11.0 a town withdrew and failed, and the district sealed. After the upgrade `return` refused that town's 35 noes, since the vote was withdrawn. `certify` then signed "carried", 24 to 0. It also repeated a certificate of 0.11.0 without asking the logs.
+
+**Cause.** The logged withdrawal only kept the town's paper out. But a withdrawal also voids an outcome that the town's voters could have turned.
+
+**Fix.** `certify` asks the logs about every failed town, also where a certificate is filed already. It decides the vote as if the seal named those that had withdrawn, and refuses if that leaves no outcome. To refuse after any such withdrawal would have blocked for good a result that a village cannot turn.
+
+**Cost.** Under manifest 5 or 6, `certify` waits up to 5 s more for each 32 silent offices above failed towns.
+
+**What is left.** The results and both recounts go by the seal, so they still state the outcome. A withdrawal is missed if no office that has logged it answers.
+
+**Test.** `canvass.TestAWithdrawalThatOnlyTheDistrictsLogHasVoidsAnOutcomeThatItCouldTurn`.

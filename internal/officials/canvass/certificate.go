@@ -36,7 +36,8 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 		return c, err
 	}
 	if last := book.LastCertificate(); last != nil && last.Size == book.Len()-1 && counter.stillHolds(ctx, book, last, seal) {
-		return Certification{Certificate: last, Filed: true}, nil
+		err := errors.Join(counter.checkNoneWithdrawn(ctx, book, seal.Seal), counter.checkNotVoid(ctx, book, seal.Seal, last))
+		return Certification{Certificate: last, Filed: true}, err
 	}
 	if c.Certificate, err = counter.certify(ctx, book, seal, reason); err != nil {
 		return c, err
@@ -44,7 +45,7 @@ func DraftCertificate(ctx context.Context, client *remote.Client, referendum int
 	if c.IsWaiver() {
 		c.Unopened = errors.New(book.WhatIsUnopened(seal.Seal))
 	}
-	return c, counter.CheckPassedBy(ctx, book, seal.Seal)
+	return c, errors.Join(counter.CheckPassedBy(ctx, book, seal.Seal), counter.checkNotVoid(ctx, book, seal.Seal, c.Certificate))
 }
 
 // stillHolds reports whether the certificate at the end of a book states what a new one would. One of an earlier

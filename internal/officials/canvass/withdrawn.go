@@ -79,3 +79,30 @@ func (c Counter) checkNoneWithdrawn(ctx context.Context, book *record.Book, seal
 	}
 	return nil
 }
+
+// checkNotVoid refuses a certificate's outcome if the seal would give none, had it named such towns.
+func (c Counter) checkNotVoid(ctx context.Context, book *record.Book, seal *record.Seal, certificate *record.Certificate) error {
+	if certificate.IsWaiver() || certificate.Outcome == record.NotNeeded {
+		return nil
+	}
+	m := c.Offices.Manifest()
+	var unnamed []shelf
+	for office := range m.Offices {
+		o := &m.Offices[office]
+		if _, failed := seal.GapOver(m, office); failed && o.Municipal() && o.Holds(seal.Referendum) && !slices.Contains(seal.WithdrawnAt, office) {
+			unnamed = append(unnamed, shelf{office, seal.Referendum})
+		}
+	}
+	logged := c.loggedWithdrawals(ctx, unnamed)
+	var towns []int
+	for _, town := range unnamed {
+		if logged[town] {
+			towns = append(towns, town.office)
+		}
+	}
+	if len(towns) == 0 || !book.Decide(seal.WithWithdrawn(m, towns)).Withdrawn {
+		return nil
+	}
+	return fmt.Errorf("%w in %s before that town failed, so it has no outcome. An earlier release has sealed the total, and the results do not show this",
+		record.ErrWithdrawn, m.Offices[towns[0]].ID)
+}

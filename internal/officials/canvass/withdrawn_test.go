@@ -1,6 +1,7 @@
 package canvass_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/canvass"
+	"referendum/internal/server/public/publictest"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -41,4 +44,33 @@ func TestAWithdrawalThatOnlyTheDistrictsLogHasKeepsATownsPaperOut(t *testing.T) 
 	}
 	must.Do(o.enter(t, none, true))
 	must.Do(certifiable())
+}
+
+func TestAWithdrawalThatOnlyTheDistrictsLogHasVoidsAnOutcomeThatItCouldTurn(t *testing.T) {
+	t.Parallel()
+	for roll, isVoid := range map[int]bool{100: true, 40: false} {
+		spec := federationtest.Flat(100, roll)
+		spec.Version = federation.LineageVersion
+		f := federationtest.New(spec)
+		n := publictest.Start(t, f)
+		n.RollUp(0, func(office int) record.Filling {
+			return map[int]record.Filling{0: recordtest.Sealed(f, 0, 0, 80, 10, 0), 1: recordtest.Failed(f, 0, 1, "It is off")}[office]
+		})
+		n.StopOffice(1)
+		draft := func() (canvass.Certification, error) {
+			return canvass.DraftCertificate(t.Context(), n.Client(), 0, "It is off", 2*time.Second)
+		}
+		unaware, top := must.Get(draft()), n.Offices[f.Manifest.Top] // as the earlier release was
+		top.Change(func() {
+			top.Standing = []api.ReferendumStatus{{ID: f.Manifest.Referenda[0].ID, WithdrawnAt: []string{"M1"}}}
+		})
+		for _, filed := range []bool{false, true} {
+			if filed {
+				n.File(recordtest.Certified(f, unaware.Certificate))
+			}
+			if _, err := draft(); errors.Is(err, record.ErrWithdrawn) != isVoid || (err != nil) != isVoid {
+				t.Errorf("with a lead of 70, a withdrawn roll of %d and a certificate filed (%v), certifying gives %v", roll, filed, err)
+			}
+		}
+	}
 }
