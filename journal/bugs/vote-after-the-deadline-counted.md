@@ -31,3 +31,19 @@
 **What is left.** A second device that knows nothing of her first try is refused, since it cannot be told from a latecomer's. The guarantees now [say so](../../docs/guarantees.md#unseen-outages).
 
 **Test.** `voter.TestAPunctualVoterGetsPastAFirmDeadline`.
+
+## Trouble at another time voided the deadline
+
+**Found by** the same model, on real processes.
+
+**How it showed.** One voter's own network was down over one question's deadline. A resident who came 21 s after another question's deadline, 100 s later, was counted under a clean seal. In a second run a latecomer was refused 60 s after the deadline. The leader was then restarted, which took 34 ms, and 40 s later she was counted.
+
+**Cause.** `mayHaveKeptOut` asked whether the leader had ever met a straggler, and took every later interruption for a sign.
+
+**Fix.** A straggler counts only for a last call that her way back reaches. An interruption counts only if it began within a minute of last call, or if the office turned voters away.
+
+**What was not chosen.** The rule of the doors takes everybody to be heard 5 s after last call, and the limit could have been that. But a leader that fails just then can take the signs of an outage with it, and refusing a punctual voter is worse than serving a late one. For that reason one straggler also still voids her own deadline. Showing her on the seal would change the rule of the close, and was not tried.
+
+**What is left.** A new leader does not inherit stragglers who were too few for an interruption. So if the leader changes over a minute after last call, the deadline holds again.
+
+**Test.** The last three cases of `line/testdata/deadline.txt`.

@@ -1,9 +1,11 @@
 package line
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/shutting"
 	"referendum/internal/timing"
 )
 
@@ -23,7 +25,15 @@ func (l *Line) missedDeadline(v *voter) (missed federation.Lanes) {
 
 // mayHaveKeptOut reports whether there is any sign that a voter who began by some last call did not get in. Such a voter
 // may come back on another device, which knows nothing of her first try. A waiting room that holds voters is an interruption too.
+//
+// Trouble that begins soon after last call may have hidden such a sign. Later trouble meets a punctual voter only if earlier trouble
+// has delayed her, and then that is the sign. But a full door may have held her for long.
 func (l *Line) mayHaveKeptOut(lastCall time.Time) bool {
-	return !l.troubles.known || !l.troubles.silent.IsZero() || l.stragglers.count > 0 ||
-		l.madeUp(l.account(lastCall.Add(-timing.LongWait)), lastCall) > timing.Hearing
+	if !l.troubles.known || !l.troubles.silent.IsZero() || l.hadStragglerSince(lastCall) {
+		return true
+	}
+	signs := slices.DeleteFunc(l.withFaint(l.account(lastCall.Add(-timing.LongWait)), lastCall), func(i shutting.Interruption) bool {
+		return i.From > timing.LongWait && i.Cause != shutting.Full
+	})
+	return l.ruleFor(lastCall).Judge(signs).MadeUp > timing.Hearing
 }

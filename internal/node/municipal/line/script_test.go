@@ -1,6 +1,7 @@
 package line_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/node/municipal/door"
 )
@@ -25,7 +27,7 @@ import (
 // and last call 8 s before the close. Times count from the opening.
 //
 //	office roll=N closes=(T,...)  begins afresh, with a lane for each closing time. Its pool has a floor, unless pools=empty
-//	                              With firm=(LANE,...) the last call of those is the law's deadline
+//	                              With firm=(LANE,...) the last call of those is the law's deadline. last_call=D replaces the 8 s
 //	join VOTERS                   such as 1-40; see [office.join] for what may follow
 //	copy VOTERS door=N            has the join of their first devices come again by that door
 //	leave VOTERS [how=HOW]        closes their connections, or has them say "goodbye", or their packets be "stopped"
@@ -50,7 +52,10 @@ func TestScripts(t *testing.T) {
 			}
 			for i, c := range commands {
 				if names[i] == "office" {
-					o = newOffice(c.number("roll"), c.durations("closes"), parseAll(c.values("firm"), strconv.Atoi)...)
+					spec := federationtest.Flat(c.number("roll"))
+					spec.Mixing = federation.DefaultMixing()
+					spec.Mixing.LastCall = cmp.Or(c.duration("last_call"), spec.Mixing.LastCall)
+					o = newOfficeOf(spec, c.durations("closes"), parseAll(c.values("firm"), strconv.Atoi)...)
 				}
 				o.obey(names[i], c)
 			}

@@ -50,3 +50,8 @@ func (l *Line) hasStragglers() bool {
 func (l *Line) straggling(now time.Duration) bool {
 	return l.stragglers.count > 0 && now < l.stragglers.keptOut.Back(l.breadth)
 }
+
+// hadStragglerSince reports whether a voter on a slow line may have been on her way behind them at some time, or since.
+func (l *Line) hadStragglerSince(t time.Time) bool {
+	return l.straggling(l.steadyOf(t) - timing.Detour(timing.SlowLine))
+}
