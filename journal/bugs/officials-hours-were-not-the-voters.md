@@ -14,3 +14,13 @@
 **What was not chosen.** A letter without `paper_deadline` could give the online deadline, which always holds. But where online voting ends on Saturday and the polling station opens on Sunday, that would send paper voters away. The desk could take cards for a while after `paper_closes`, but the embargo and every stored log go by that time.
 
 **Cost.** A plan with paper polls needs one more line to have an hour on its letters. The monitor still gives closing times only. Under manifest 6 `--until` stays the closing time, since that manifest does not say what its plan named.
+
+## What the first fix broke
+
+Another model that had not written the code found these three on real processes.
+
+**A town's own template said "1 January 0001".** The field `.PaperCloses` had become the plan's `paper_deadline`, which no vote of 0.11.0 has. It is now that deadline, or else the close of the paper polls as in 0.11.0, and the built-in letter uses the new `.PaperDeadline`. To fail the print would have broken templates that follow the released reference. The cost is that such a template still gives the clerks' last moment if the plan names no deadline. The test is `letters.TestAnOwnTemplateHasATimeForPaperUnderAnyPlanWithPaperPolls`.
+
+**`letters print` refused the plan's own page,** if 0.11.0 had frozen it as `.../index.html`. That release put the waiting room beneath the file, so the page was read back with a slash at its end. `VotingPage` now drops that slash. The test is `setup.TestLettersTakeThePageOfAPlanThatNamedItsFile`.
+
+**The district's results gave one town's extended paper deadline to everybody,** since they took it from the last paper poll beneath the office. One town's long online extension removed the paper lines altogether. A page now gives the office's own paper hours, and later ones as those of some places. An office with children reports only the last paper poll beneath it, so its page gives the plan's hours even if all its towns were extended. That errs on the early side. The test is `results.TestOneTownsPaperDeadlineIsNotToldToAll`.

@@ -119,6 +119,20 @@ func TestNoLetterGivesVotersTheClerksLastMoment(t *testing.T) {
 	}
 }
 
+func TestAnOwnTemplateHasATimeForPaperUnderAnyPlanWithPaperPolls(t *testing.T) {
+	dir, roll := draw(t)
+	m, closes := federationtest.New(federationtest.Flat(2)).Manifest, time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
+	own := "{{range .Referenda}}Post it by {{.PaperCloses}}.{{end}}{{range .Letters}}{{.Code}} {{$.Fingerprint}}{{end}}"
+	for want, deadline := range map[string]time.Time{"6 April 2031, 12:00": {}, "6 April 2031, 11:00": closes.Add(-time.Hour)} {
+		m.Referenda[0].PaperCloses, m.Referenda[0].PaperDeadline = closes, deadline
+		mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
+		must.Get(mailing.Print(t.Context(), own, Codes{dir, roll, address}, out))
+		if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); !strings.Contains(text, want) {
+			t.Errorf("the letter lacks %q:\n%s", want, text)
+		}
+	}
+}
+
 func TestALetterIsWhollyInItsLanguage(t *testing.T) {
 	dir, roll := draw(t)
 	m := federationtest.New(federationtest.Flat(2)).Manifest

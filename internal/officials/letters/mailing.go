@@ -101,7 +101,8 @@ type Question struct {
 	Opens, Closes       Moment
 	LastCall            Moment // the deadline for voters
 	OnPaper             bool   // the vote has paper polls
-	PaperCloses         Moment // the deadline for voters on paper; zero if the vote names none
+	PaperDeadline       Moment // the deadline for voters on paper; zero if the vote names none
+	PaperCloses         Moment // that deadline, or else when the paper polls close; zero if the vote has none
 }
 
 // A Moment prints itself in English. A template in another language calls its Format.
@@ -138,7 +139,8 @@ func NewMailing(m *federation.Manifest, office int, id, page, language string, l
 		translated = translated || primary(wording.Language) == primary(language)
 		mailing.Referenda = append(mailing.Referenda, Question{
 			ref.ID, wording.Paragraphs(), wording.Options, Moment{local(ref.Opens)}, Moment{local(ref.Closes)},
-			Moment{local(m.Mixing.LastCallBefore(ref.Closes))}, !ref.PaperCloses.IsZero(), Moment{local(ref.PaperDeadline)},
+			Moment{local(m.Mixing.LastCallBefore(ref.Closes))}, !ref.PaperCloses.IsZero(),
+			Moment{local(ref.PaperDeadline)}, Moment{local(cmp.Or(ref.PaperDeadline, ref.PaperCloses))},
 		})
 	}
 	if !translated {

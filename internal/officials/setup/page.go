@@ -22,6 +22,9 @@ func waitingRoomAt(page string) string {
 func VotingPage(m *federation.Manifest) string {
 	for i := range m.Offices {
 		if page, found := strings.CutSuffix(m.Offices[i].WaitingRoom, room.FileName); found {
+			if strings.HasSuffix(page, "/index.html/") { // release 0.11.0 took the page's file for a folder
+				return strings.TrimSuffix(page, "/")
+			}
 			return page
 		}
 	}

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -103,13 +104,8 @@ func (r *Result) timetable() *News {
 		willClose = append(willClose, say("time.extended", last))
 	}
 	paper := r.lastPaperClose()
-	onPaper := []figure.Sentence{say("time.paper", paper)}
-	if deadline := r.m.DeadlineBefore(r.referendum, true, paper); !deadline.IsZero() {
-		onPaper = slices.Insert(onPaper, 0, say("time.paperDeadline", deadline))
-	}
-	if paper.After(last) {
-		willClose = append(willClose, onPaper...)
-	}
+	onPaper := r.paperLines(closes, last, paper)
+	willClose = append(willClose, onPaper...)
 	switch {
 	case r.Voting == NotOpen:
 		return r.newNews("news.notOpen", slices.Insert(willClose, 0, say("time.opens", r.Referendum.Opens))...)
@@ -130,6 +126,26 @@ func (r *Result) timetable() *News {
 		news.Lines = append(news.Lines, say("time.overtime", stop))
 	}
 	return news
+}
+
+// paperLines gives the office's own paper hours if they outlast its online close, and the last beneath it if those outlast
+// every online close. An office with children reports only the last, so its own are the plan's.
+func (r *Result) paperLines(closes, lastOnline, last time.Time) (lines []figure.Sentence) {
+	say := func(key string, at time.Time) { lines = append(lines, figure.Sentence{Words: r.l.Say(key), At: at}) }
+	own := r.question().PaperCloses
+	if r.Office.municipal {
+		own = last
+	}
+	if own.After(closes) {
+		if deadline := r.m.DeadlineBefore(r.referendum, true, own); !deadline.IsZero() {
+			say("time.paperDeadline", deadline)
+		}
+		say("time.paper", own)
+	}
+	if last.After(own) && last.After(lastOnline) {
+		say("time.paperExtended", cmp.Or(r.m.DeadlineBefore(r.referendum, true, last), last))
+	}
+	return lines
 }
 
 // lastPaperClose returns when the last paper poll closes that is known at or beneath the office. It is zero if the plan has none.

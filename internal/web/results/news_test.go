@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/figure"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web/results"
@@ -108,6 +110,31 @@ func TestTheResultsGiveTheVotersOwnDeadlines(t *testing.T) {
 	n := publictest.Start(t, federationtest.New(spec))
 	wantWords(t, read(t, n, "TOP", results.Alone), "Voters must begin by", "Paper ballots must be handed in by", `"deadline"`, `"paper_deadline"`)
 	wantWords(t, read(t, closingIn(t, time.Hour), "TOP", results.Alone), "!must begin", `!"deadline"`)
+}
+
+func TestOneTownsPaperDeadlineIsNotToldToAll(t *testing.T) {
+	spec, closes := federationtest.Flat(40, 40), time.Now().Add(time.Hour).Truncate(time.Minute)
+	deadline, paperCloses, extended := closes.Add(time.Hour), closes.Add(2*time.Hour), closes.Add(5*time.Hour)
+	spec.Referenda = []federation.DraftReferendum{{
+		ID: "rail", Opens: closes.Add(-2 * time.Hour), Closes: closes, PaperCloses: paperCloses, Deadlines: federation.Deadlines{PaperDeadline: deadline},
+	}}
+	n := publictest.Start(t, federationtest.New(spec))
+	want := func(office, words string, at time.Time) {
+		t.Helper()
+		lines := read(t, n, office, results.Alone).News.Lines
+		if !slices.ContainsFunc(lines, func(s figure.Sentence) bool { return strings.Contains(s.Words, words) && s.At.Equal(at) }) {
+			t.Errorf("%s does not say %q of %v: %v", office, words, at, lines)
+		}
+	}
+	say(n, "TOP", api.ReferendumStatus{PaperCloses: extended})
+	say(n, "M0", api.ReferendumStatus{PaperCloses: extended})
+	want("TOP", "must be handed in by", deadline)
+	want("TOP", "In some places", extended.Add(-time.Hour))
+	want("M0", "must be handed in by", extended.Add(-time.Hour))
+
+	say(n, "M0", api.ReferendumStatus{Closes: extended})
+	say(n, "TOP", api.ReferendumStatus{Extended: map[string]time.Time{"M0": extended}})
+	want("TOP", "must be handed in by", deadline)
 }
 
 func TestAnExtensionIsNotToldAsAClose(t *testing.T) {
