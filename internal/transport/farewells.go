@@ -16,7 +16,21 @@ import (
 type Farewells struct {
 	mu    sync.Mutex
 	since time.Time // its clock counts from then
-	kept  host.Farewells[halfClosed]
+	kept  host.Farewells[parted]
+	// sources has the addresses of the last that were kept, however long ago, oldest first. One that is there twice may be a proxy's, and
+	// that would answer in place of its voters, whatever had become of them. So such a connection is not rung.
+	sources []string
+}
+
+// A parted is a connection that is kept, and the address that it came from.
+type parted struct {
+	halfClosed
+	source string
+}
+
+func (f *Farewells) isShared(source string) bool {
+	first := slices.Index(f.sources, source)
+	return slices.Contains(f.sources[first+1:], source)
 }
 
 // keep takes a connection on, if it wants one. The caller closes its own descriptor as usual, and must write nothing more.
@@ -31,7 +45,9 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	}
 	socket, ok := holdOpen(conn)
 	if ok {
-		f.kept.Keep(socket, time.Since(f.since))
+		source, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		f.sources = append(f.sources[max(len(f.sources)+1-host.MaxFarewells, 0):], source)
+		f.kept.Keep(parted{socket, source}, time.Since(f.since))
 		closeAll(f.kept.Shed(time.Since(f.since)))
 		time.AfterFunc(timing.MostFarewell, func() {
 			f.mu.Lock()
@@ -42,7 +58,7 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	return ok
 }
 
-func closeAll(sockets []halfClosed) {
+func closeAll(sockets []parted) {
 	for _, socket := range sockets {
 		socket.close()
 	}
@@ -52,9 +68,9 @@ func closeAll(sockets []halfClosed) {
 func (f *Farewells) RingBack() (rung int, answered func() int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var waiting []halfClosed
+	var waiting []parted
 	for _, socket := range f.kept.Take() {
-		if socket.finish() {
+		if !f.isShared(socket.source) && socket.finish() {
 			waiting = append(waiting, socket)
 		} else {
 			socket.close()
@@ -70,7 +86,7 @@ func (f *Farewells) RingBack() (rung int, answered func() int) {
 	return len(waiting), func() int {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		waiting = slices.DeleteFunc(waiting, func(socket halfClosed) bool {
+		waiting = slices.DeleteFunc(waiting, func(socket parted) bool {
 			ended, acknowledged := socket.outcome()
 			if acknowledged {
 				count++

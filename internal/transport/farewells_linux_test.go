@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,13 @@ import (
 
 // leaveWith has a voter get a frame and say goodbye. It returns her end of the connection, which is still open.
 func leaveWith(t *testing.T, f *Farewells, last protocol.Kind) *WebSocket {
+	return leaveFrom(t, f, last, byte(devices.Add(1)))
+}
+
+var devices atomic.Int32
+
+func leaveFrom(t *testing.T, f *Farewells, last protocol.Kind, address byte) *WebSocket {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, address)}}
 	gone := make(chan bool, 1)
 	server := serveSockets(t, func(socket *WebSocket) {
 		socket.OfferTo(f)
@@ -22,7 +31,7 @@ func leaveWith(t *testing.T, f *Farewells, last protocol.Kind) *WebSocket {
 		_ = socket.Close()
 		gone <- true
 	})
-	socket := must.Get(Dial(t.Context(), nil, server, []byte("join")))
+	socket := must.Get(Dial(t.Context(), dialer.DialContext, server, []byte("join")))
 	t.Cleanup(func() { _ = socket.wire.Close() })
 	must.Get(socket.Receive())
 	socket.QueueClose()
@@ -53,5 +62,20 @@ func TestOnlyAServedVotersDeviceThatCanBeReachedAnswersARing(t *testing.T) {
 	}
 	if again, _ := f.RingBack(); again != 0 {
 		t.Errorf("%d were rung twice", again)
+	}
+}
+
+func TestAProxyIsNotRungInPlaceOfItsVoters(t *testing.T) {
+	t.Parallel()
+	var f Farewells
+	for _, address := range []byte{200, 201, 200} {
+		leaveFrom(t, &f, protocol.KindLodged, address)
+	}
+	if rung, _ := f.RingBack(); rung != 1 {
+		t.Errorf("%d were rung, and one has an address of her own", rung)
+	}
+	leaveFrom(t, &f, protocol.KindLodged, 200)
+	if rung, _ := f.RingBack(); rung != 0 {
+		t.Error("the proxy was rung for its next voter")
 	}
 }

@@ -4,6 +4,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,4 +107,32 @@ func TestEarlierAnswersEndNoLaterDoubt(t *testing.T) {
 	addLastVoters(s, 1)
 	cutUntilTheClose(s)
 	expectMark(t, s, true)
+}
+
+// So many vote on the other network afterwards that the doors have kept nobody else.
+func TestVotersWhoCameSinceAnswerForNoNetworkThatIsDown(t *testing.T) {
+	t.Parallel()
+	const closes, fails = defaultCloses + time.Minute, townLastCall + 41*sec
+	mixing := townMixing
+	mixing.LastCall, mixing.Overtime, mixing.Patience = defaultLastCall, defaultOvertime, shortPatience
+	s := townMixedBy(t, 1, 400, mixing, hours{0, closes})
+	s.FillPool(leaf, 0, sec)
+	for range 12 {
+		arriving(s, fails-180*time.Millisecond, 100*time.Millisecond)
+	}
+	cutVoters(s, fails, closes+time.Minute, addHonest(s, 34, fails+sec, fails+17*sec)...)
+	addHonest(s, 10, fails+sec, fails+17*sec)
+	s.Pass(closes + 2*time.Minute)
+	expectSaved(t, s, s.Voters)
+}
+
+// The packets of the ring get through only long after they were sent, as behind a queue in which no dial can finish.
+func TestLateAnswersEndNoDoubt(t *testing.T) {
+	t.Parallel()
+	s, _ := rushEndingWith(t, 4)
+	finished := slices.Concat(s.Voters[:30], s.Fillers)
+	cutVoters(s, faintFails, faintFails+20*sec)
+	cutVoters(s, faintFails+20*sec, defaultCloses+time.Minute, finished...)
+	s.Pass(defaultCloses + 2*time.Minute)
+	expectSaved(t, s, s.Voters)
 }

@@ -167,7 +167,8 @@ func TestOfficeAndAKeeperLoseTheirDisksTogether(t *testing.T) {
 				mend()
 				strikeKeeper()
 				strike()
-				if g.Run(5 * time.Second); theirs != "restored" { // an empty keeper is as good as a second dark one
+				if theirs != "restored" { // an empty keeper is as good as a second dark one
+					g.Run(5 * time.Second)
 					start(keepers[1]...)
 				}
 				g.expectRebuild(5 * time.Second)

@@ -17,7 +17,7 @@ import (
 // devices answer, the voters' network works. That is a fact, and it can only end a doubt: silence changes nothing.
 // The interruption stays listed until then and is made up, since the network may only just have come back.
 //
-// An answer says nothing against voters who have hung up or fallen silent. A proxy that has failed would give it too.
+// An answer says nothing against voters who have hung up or fallen silent.
 
 // A ringback is one test of the voters' network. Its times are on the host's clock.
 type ringback struct {
@@ -68,12 +68,14 @@ func (l *Line) takeRung(from int, body []byte) {
 
 // weighAnswers ends the doubts that the answers so far refute, and reports whether it needs no more.
 // They refute none while the silent devices are so many that they could be those of one network.
+// Voters who have got through since the first loss may be among those who answer. They say nothing of the network that the missing are on.
 func (l *Line) weighAnswers() (done bool) {
 	b, rung, answered := &l.blackout, 0, 0
 	for _, at := range b.ringback.doors {
 		rung, answered = rung+at.rung, answered+at.answered
 	}
-	if answered == 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
+	rung, answered = rung-len(b.missing.through), answered-len(b.missing.through)
+	if answered <= 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
 		return false
 	}
 	b.hush.forgetStopped()
