@@ -175,15 +175,15 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 
 | Test | Why it was wrong | What replaces it | Checked |
 | --- | --- | --- | --- |
-| `replica.TestOfficeGoesOnWithoutOneOfTwoKeepers`, `TestWholeOfficeNeedsOneOfTwoKeeperOfficesAndAMajorityBoth`, and a case of `keeping.TestNextList` | They demanded [one copy without an order](two-copies-at-every-size.md) | `…OnlyByOrder` and `TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice`, which demand the stall, and service after an order. The table has the case with two keepers and with three | Not yet |
-| `replica.TestStartHearsFourOfSixKeepers`, `TestOfficeStartsFromAnyDisksWithoutTwoKeepers`, `TestOfficeRestartsWithoutTwoKeepersAndTheReplicasThatItHasLeftOut`, `TestFederationComesBackFromABlackoutWithoutTwoKeepers`, `TestOfficeAndAKeeperLoseTheirDisksTogether`, the case of six in `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, and three cases of `keeping.TestWhichKeepersAreEnough` | They demanded a start without two of six keepers | The same runs without one keeper. `TestStartHearsFiveOfSixKeepers` and `TestStartSkipsNotAllKeepersThatAnOrderHasLeftWithAnEntry` demand the wait for two | Not yet |
-| `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Not yet |
-| Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Not yet |
-| `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Not yet |
-| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Not yet |
-| `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt` | It signed its old proofs with this release's votes, [as a liar would](bugs/liar-wrote-a-mandate-of-an-earlier-release.md) | The same cases with votes of 0.11.0, and each refused with one later vote | Not yet |
-| About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Not yet |
-| The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Not yet |
+| `replica.TestOfficeGoesOnWithoutOneOfTwoKeepers`, `TestWholeOfficeNeedsOneOfTwoKeeperOfficesAndAMajorityBoth`, and a case of `keeping.TestNextList` | They demanded [one copy without an order](two-copies-at-every-size.md) | `…OnlyByOrder` and `TestOrderForOneOfTwoKeeperOfficesNeedsTheWholeOffice`, which demand the stall, and service after an order. The table has the case with two keepers and with three | Yes, by reading: as strict for the new rule |
+| `replica.TestStartHearsFourOfSixKeepers`, `TestOfficeStartsFromAnyDisksWithoutTwoKeepers`, `TestOfficeRestartsWithoutTwoKeepersAndTheReplicasThatItHasLeftOut`, `TestFederationComesBackFromABlackoutWithoutTwoKeepers`, `TestOfficeAndAKeeperLoseTheirDisksTogether`, the case of six in `TestPowerCutLooksLikeARestoreOfAnOfficeWithItsLastKeeper`, and three cases of `keeping.TestWhichKeepersAreEnough` | They demanded a start without two of six keepers | The same runs without one keeper. `TestStartHearsFiveOfSixKeepers` and `TestStartSkipsNotAllKeepersThatAnOrderHasLeftWithAnEntry` demand the wait for two | Yes. `TestOfficeAndAKeeperLoseTheirDisksTogether` had been given 5 s more in its restored cases, which is taken back |
+| `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Yes, by reading: as strict for the new rule |
+| Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Yes, by reading: as strict for the new rule |
+| `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Yes, by reading: as strict for the new rule |
+| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Yes: **weaker**. That readiness protected receipts, and [their loss of service](bugs/liar-hid-entries-from-a-restored-replica.md) is open |
+| `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt` | It signed its old proofs with this release's votes, [as a liar would](bugs/liar-wrote-a-mandate-of-an-earlier-release.md) | The same cases with votes of 0.11.0, and each refused with one later vote | Yes, by reading: as strict for the new rule |
+| About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Yes: justified. `leaveOutAll` checks the error of the last order only. Waivers are now dropped for the whole order |
+| The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Yes, by reading: as strict for the new rule |
 | `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Another model found the replacement justified. It noted that the promise "keepers never take the time forward" is now weaker, and found [two faults](bugs/slow-clocks-at-a-start.md) that this test cannot see |
 | `TestATownThatLiesAboutItsCloseLetsNoCountOut` | Its liars' report had no signature, and would now be ignored | They sign it | Another model found it as strict |
 | `web.TestARecordHasAllThatIsToBeCertified` | It demanded a zero under "Could not count", which [reads as a bound](bugs/outage-shows-only-at-its-town.md) | The same row with a dash | Not yet |
@@ -230,8 +230,8 @@ A model that had not written the pace found both. It also read three of the repl
 | `gate.TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone` | It demanded that a gate with no dials at all drop 31 in 32, which was [the bug](bugs/doors-let-in-more-as-more-wait.md) of a village | `TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone` has a crowd on real sockets, and demands the same waking, at least 31 in 32, and an open gate afterwards. `TestEachFurtherQueueHalvesTheDialsThatPass` has the halving | Not yet |
 | `gate.TestDialsThatAreDroppedForAQueueAreReported` | It dialled only once the gate was dropping, which now takes dials | The same two reports, with that crowd | Not yet |
 | The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | It named a close that was 30 s late and marked | The test is unchanged, and still fails. Its mark names a clean close that is 18 s late | Not yet |
-| `TestStormAtTheDesk` | It demands a late card in 13 storms, of which only a fifth have one, so it [failed by chance](packets-of-a-voter.md#joins) | The same demand, over all of the seeds from 1 to 40 in place of every third. That is three times the storms, and easier for that one demand | Not yet |
-| Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Not yet |
+| `TestStormAtTheDesk` | It demands a late card in 13 storms, of which only a fifth have one, so it [failed by chance](packets-of-a-voter.md#joins) | The same demand, over all of the seeds from 1 to 40 in place of every third. That is three times the storms, and easier for that one demand | Yes: more storms, and only the demand for a late card is easier |
+| Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Yes: as strict |
 | The rehearsal's verdict that a run is void | It [took a page's wait for a silent office for the generator's lag](bugs/rehearsal-took-an-outage-for-its-own-lag.md) | The same lag and share, without that wait. Each scenario's floor still holds the voters who were not served | Not yet |
 | The oracle of the random closes | It read the notices from the first replica only. In seed 399 that one has restarted without an uplink, and now rightly waits for its keepers | The same notices, from the first replica that is ready. It fails if none is | Not yet |
 
@@ -239,12 +239,13 @@ A model that had not written the pace found both. It also read three of the repl
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `rollup.TestADeclarationOfAnEarlierReleaseGivesItsOwnSeal` | It demanded a total without the withdrawal although the new release had filled the other slots, which was [the bug](bugs/withdrawn-towns-paper-passed-its-region.md#in-a-vote-that-0110-began) | As `TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal`, the old seal from a log that is all old, and the withdrawal otherwise | Not yet |
-| `rollup`'s fuzz test of fillings | An entry of 0.11.0 lacks the last byte | An entry that opens is the new or the old encoding of its filling | Not yet |
-| `setup.TestACorrectionSaysWhatBecameOfEachQuestion`, and the corrections in `TestARecordRefusesAManifestThatPassesOverItsLastVote`, `TestACorrectionGivesTheDeadNoLetter` and `TestASmallFederationNeedsNoTree` | They took a reworded question for repeated | A refusal, and the stated fate once the plan has it | Not yet |
-| `letters.TestALetterIsWhollyInItsLanguage` | It expected `paper_closes` on the letter | The same words, of `paper_deadline` | Not yet |
-| `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Not yet |
-| `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Not yet |
+| `rollup.TestADeclarationOfAnEarlierReleaseGivesItsOwnSeal` | It demanded a total without the withdrawal although the new release had filled the other slots, which was [the bug](bugs/withdrawn-towns-paper-passed-its-region.md#in-a-vote-that-0110-began) | As `TestOnlyALogThatAnEarlierReleaseHasFilledGivesThatReleasesSeal`, the old seal from a log that is all old, and the withdrawal otherwise | Yes: justified, and nothing is looser |
+| `rollup`'s fuzz test of fillings | An entry of 0.11.0 lacks the last byte | An entry that opens is the new or the old encoding of its filling | Yes: justified, and nothing is looser |
+| `setup.TestACorrectionSaysWhatBecameOfEachQuestion`, and the corrections in `TestARecordRefusesAManifestThatPassesOverItsLastVote`, `TestACorrectionGivesTheDeadNoLetter` and `TestASmallFederationNeedsNoTree` | They took a reworded question for repeated | A refusal, and the stated fate once the plan has it | Yes: justified, and nothing is looser |
+| `letters.TestALetterIsWhollyInItsLanguage` | It expected `paper_closes` on the letter | The same words, of `paper_deadline` | Yes: justified, and nothing is looser |
+| `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Yes: justified, and nothing is looser |
+| `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Yes: justified, and nothing is looser |
+| The tests of the default patience, and `campobasso.json` | They had 3.5 s, and [the default is 10 s](bugs/short-patience-lodged-too-many.md) | The same, with 10 s | Yes: sound |
 | `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Not yet |
 
 ## A promise that the firm deadline has narrowed

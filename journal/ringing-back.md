@@ -47,6 +47,7 @@ On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her
 - **Eight farewells were too few.** In a small town all voters use one door, and three to five dropouts among the last fifty take 12 to 20 answers.
 - **A first form kept each farewell for 16 s before it made room.** An early crowd then took all the places, and the last voters none. In `TestAnswersFromOneOfTwoNetworksEndNoDoubt` half of the last voters are on a network that fails, yet 32 of 32 answered, and the town closed on eleven punctual voters. We first blamed the share that may be silent, and lowered it from a fifth to an eighth, which changed nothing. Nor did one farewell every half second help, since the voters of a batch all leave at once. A door now keeps every farewell unless it has long had over two a second.
 - **A voter who is cut off also falls silent,** and could be missed for that, which no answer refutes. That marked 2 of 500 evenings. The leader now remembers that her packets have stopped.
+- **A check then found [three ways](bugs/ring-ended-a-true-doubt.md) in which answers ended a true doubt.** The figures above are from before those fixes.
 
 ## What it costs
 

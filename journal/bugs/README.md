@@ -410,6 +410,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A keeper that is back cannot replace the last one](returned-keeper-cannot-replace-the-last.md)
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
+- [Answers to a ring ended a doubt that was true](ring-ended-a-true-doubt.md)
 - [A page that was named by its file had no waiting room](room-at-no-address.md)
 - [The waiting room let its crowd go when doors dropped dials](room-emptied-itself.md)
 - [The waiting room held voters at an idle town](room-held-voters-at-an-idle-town.md)

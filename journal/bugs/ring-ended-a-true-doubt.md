@@ -1,0 +1,17 @@
+# Answers to a ring ended a doubt that was true
+
+**Found by** a model that had not written [the ring](../ringing-back.md), on real processes, in three ways. The bug was never released.
+
+**How it showed.** A town closed on 14 to 22 punctual voters, under a seal with no mark. 0.11.0 waits and counts them all.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A queue of 4 s each way, in which no dial can finish | Packets count as stopped after 3 s, but an answer counted for a minute | An answer counts for 2.5 s |
+| HAProxy loses its outer side | The proxy's kernel answered for all 32 | A door rings no address that two of its last 32 farewells have shared |
+| One of two networks is cut, and 34 more vote on the other | All farewells were from after the cut, and each of those voters counted twice | One answer is taken off for each voter who has got through since the first loss |
+
+**Not built.** To ring only those who left before the first loss would be more exact than the subtraction. But a lost goodbye's batch mates leave at that very time, and they are the ones who can answer for it.
+
+**Cost.** The ring no longer helps behind a proxy, or where the network is back only after the ring. Village 400 closes 49 s late again, as it did before there was a ring, so `TestLostGoodbyesHoldUpNoVillage` has its old mark back. A proxy that gives each voter a source address of her own would still answer for her.
+
+**Tests.** `simulation.TestLateAnswersEndNoDoubt` and `TestVotersWhoCameSinceAnswerForNoNetworkThatIsDown`, which fail without the fix, and `transport.TestAProxyIsNotRungInPlaceOfItsVoters`. The ring's first test in `transport` now gives each voter an address of her own.
