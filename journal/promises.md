@@ -226,14 +226,20 @@ A model that had not written the pace found both. It also read three of the repl
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `TestOrdinaryEvenings` | It only logged, and needed a flag | A clean seal on time, with the default times and either patience. It has the same dropouts, and as many lost goodbyes. CI plays 500 seeds | Not yet |
-| `gate.TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone` | It demanded that a gate with no dials at all drop 31 in 32, which was [the bug](bugs/doors-let-in-more-as-more-wait.md) of a village | `TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone` has a crowd on real sockets, and demands the same waking, at least 31 in 32, and an open gate afterwards. `TestEachFurtherQueueHalvesTheDialsThatPass` has the halving | Not yet |
-| `gate.TestDialsThatAreDroppedForAQueueAreReported` | It dialled only once the gate was dropping, which now takes dials | The same two reports, with that crowd | Not yet |
-| The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | It named a close that was 30 s late and marked | The test is unchanged, and still fails. Its mark names a clean close that is 18 s late | Not yet |
+| `TestOrdinaryEvenings` | It only logged, and needed a flag | A clean seal on time, with the default times and either patience. It has the same dropouts, and as many lost goodbyes. CI plays 500 seeds | Yes: stricter |
+| `gate.TestASleepingGateDropsDialsBehindAQueueAndOpensWhenItHasGone` | It demanded that a gate with no dials at all drop 31 in 32, which was [the bug](bugs/doors-let-in-more-as-more-wait.md) of a village | `TestAGateDropsDialsBehindAQueueAndOpensWhenItHasGone` has a crowd on real sockets, and demands the same waking, at least 31 in 32, and an open gate afterwards. `TestEachFurtherQueueHalvesTheDialsThatPass` has the halving | Yes: as strict, with the tests of the valve |
+| `gate.TestDialsThatAreDroppedForAQueueAreReported` | It dialled only once the gate was dropping, which now takes dials | The same two reports, with that crowd | Yes: as strict |
+| The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | It named a close that was 30 s late and marked | The test is unchanged, and still fails. Its mark names a clean close that is 18 s late | Yes: justified |
 | `TestStormAtTheDesk` | It demands a late card in 13 storms, of which only a fifth have one, so it [failed by chance](packets-of-a-voter.md#joins) | The same demand, over all of the seeds from 1 to 40 in place of every third. That is three times the storms, and easier for that one demand | Yes: more storms, and only the demand for a late card is easier |
 | Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Yes: as strict |
 | The rehearsal's verdict that a run is void | It [took a page's wait for a silent office for the generator's lag](bugs/rehearsal-took-an-outage-for-its-own-lag.md) | The same lag and share, without that wait. Each scenario's floor still holds the voters who were not served | Not yet |
 | The oracle of the random closes | It read the notices from the first replica only. In seed 399 that one has restarted without an uplink, and now rightly waits for its keepers | The same notices, from the first replica that is ready. It fails if none is | Not yet |
+| `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Yes: justified, but it bounds an internal average |
+| `TestNewcomersToAnOffice…` in `room` | It held the old caller's behaviour | The reverse, as [the new caller](calling.md) has it | Yes: rightly reversed |
+| `TestRandomCloseWithDefaultTimes` | The default patience changed | Both patiences. CI still gives it 16 seeds. Of 500, eight close 9 to 41 s late, all with forty liars | Yes: stricter |
+| `TestACrowdIsKeptOutUntil…`, which is new | Its first form held a door's start to a rule that [kept voters out of an idle town](full-links.md) | That some dials are dropped, where it was nine in ten. A unit test has the exact rate | Yes: **loosened** |
+| `TestLostGoodbyesHoldUpNoVillage` | Its mark was taken out for a fix that [lost voters](bugs/ring-ended-a-true-doubt.md) | It has the mark of 0.11.0 again | Not yet |
+| The planted bugs *a vote before catching up* and *ready before its log is applied* | A second rule now catches what each took out | Each takes out both rules. No test shows the loss of `readyGoal` alone | Not yet |
 
 ### Tests that were replaced during the work on wrong results
 
@@ -246,7 +252,6 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestNoReasonForSomethingElseTakesATownsLateOrdersForNone` | It took a word of the reason for consent | No reason is enough, and the option is | Yes: justified, and nothing is looser |
 | `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Yes: justified, and nothing is looser |
 | The tests of the default patience, and `campobasso.json` | They had 3.5 s, and [the default is 10 s](bugs/short-patience-lodged-too-many.md) | The same, with 10 s | Yes: sound |
-| `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Not yet |
 
 ## A promise that the firm deadline has narrowed
 

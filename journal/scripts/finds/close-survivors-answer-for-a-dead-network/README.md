@@ -11,3 +11,5 @@
 **To mend it,** count only farewells from before the first loss (`m.fell`), or let no ring end a `missing` once anybody has got through since (`len(m.through) > 0`).
 
 `CONTROL=1` has nobody vote on the other network. The town then waits, and counts all.
+
+**Runs** (a620dc02). It showed in 2 of 2 runs, and the control passed.
