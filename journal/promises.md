@@ -235,7 +235,7 @@ A model that had not written the pace found both. It also read three of the repl
 | The rehearsal's verdict that a run is void | It [took a page's wait for a silent office for the generator's lag](bugs/rehearsal-took-an-outage-for-its-own-lag.md) | The same lag and share, without that wait. Each scenario's floor still holds the voters who were not served | Not yet |
 | The oracle of the random closes | It read the notices from the first replica only. In seed 399 that one has restarted without an uplink, and now rightly waits for its keepers | The same notices, from the first replica that is ready. It fails if none is | Not yet |
 | `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Yes: justified, but it bounds an internal average |
-| `TestNewcomersToAnOffice…` in `room` | It held the old caller's behaviour | The reverse, as [the new caller](calling.md) has it | Yes: rightly reversed |
+| `TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet`, which was new | It had the billboard show a sheet for its whole life, which [held newcomers at an idle town](calling.md) | The reverse, as `TestASheetThatNobodyRenewsSoonHoldsNoNewcomer` | Yes: rightly reversed |
 | `TestRandomCloseWithDefaultTimes` | The default patience changed | Both patiences. CI still gives it 16 seeds. Of 500, eight close 9 to 41 s late, all with forty liars | Yes: stricter |
 | `TestACrowdIsKeptOutUntil…`, which is new | Its first form held a door's start to a rule that [kept voters out of an idle town](full-links.md) | That some dials are dropped, where it was nine in ten. A unit test has the exact rate | Yes: **loosened** |
 | `TestLostGoodbyesHoldUpNoVillage` | Its mark was taken out for a fix that [lost voters](bugs/ring-ended-a-true-doubt.md) | It has the mark of 0.11.0 again | Not yet |
