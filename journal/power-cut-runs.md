@@ -12,6 +12,15 @@ These were written down before any machine was borrowed. At a third of the full 
 
 One region at nearly the same density is the smallest federation that can answer 1, 2 and 4. It takes twelve machines of eight cores. Question 3 takes 37.
 
+## The answers
+
+1. One dark machine of seven and two that are short of packets collapse 0.11.0. On the same machines today's code served everybody in most runs, once the load had fallen.
+2. The slowest are the large towns. They wait for keepers on machines with a queue, and their doors then turn nearly everybody away.
+3. **No.** With a waiting room everybody was counted, but the service halved and the p99 was 173 s. **Without one, 92% were counted in one run and about 85% in another.** [The table](#the-deciding-runs) has every measure.
+4. **No.** With six machines and a cut of 100 s [it collapsed](#fewer-machines-and-a-longer-cut), and did not recover.
+
+The runs took 545 core-hours.
+
 ## The set-up
 
 Voters come at the peak's rate from 30 to 180 s. Some machines are **dark** from 60 to 120 s: they are cut off, lose what they had not synced, and then start their replicas again.
@@ -94,6 +103,74 @@ The first burst was short, at 58 MB/s for eight seconds. But from then on the se
 Twelve of its towns closed only at the hard stop, for a reported interruption that never ended. Its violations were three false marks of a wait that was cut short, and six punctual voters who were listed and not served. Four of those had joined at a follower that had lost its leader, which the leader did not notice.
 
 **In run 18 the city was behind from 20 s on.** Its leader's host took half of that machine's time, and the leader's turns took 55 to 90% of each second. Its link had no queue, so it did not hand over, although a follower's machine was half idle.
+
+## The deciding runs
+
+These had the same machines, caps and seeds as runs 16 and 19. Run 20 was of 1685617d. Runs 21 and 22 were of 16bb1c6f, which has later fixes to the close, the deadlines and the results. We made run 22 because run 20 had not finished its audit.
+
+| Measure | Target | B: 0.11.0, run 16 | B: run 20 | B: run 22 | C: 0.11.0, run 19 | C: run 21 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stolen in the rush: in all, from the worst | | 15%, 54% | 17%, 59% | 12%, 35% | 15%, 29% | 13%, 37% |
+| Got a receipt, of all who came | | 63% | 84% | 90.5% | 90% | 100% |
+| Counted, of those who stayed | 99.9% | Not audited | Not audited | **92.0%** | Not audited | 100% |
+| Served in ten seconds before the cut, of 94,000 | | 74,000 | 66,000 | 76,000 | 82,000 | 84,000 |
+| The worst ten seconds, as a share of that | 80% | 23% | **54%** | **46%** | 14% | **47%** |
+| A town that lost its majority serves a voter, after the return | 10 s | 59 to 100 s | 7 to **11 s** | 10 to **17 s** | 26 to 173 s | 9 to **25 s** |
+| `service_s`: median, p99 | 20 s | Never | **Never** | 6.5 s, **never** | Never | 5.3 s, **173 s** |
+| The wait's p99, in towns that kept a majority | | Never | Never | Never | Never | 174 s |
+| The last close, after the hard stop | 5 s | Over 92 s | **15 s** | **16 s** | 75 s | 0.05 s |
+| Violations | None | Not checked | Not checked | **About 16,000** | Not checked | **One** false mark |
+| Every receipt is in the total | Yes | Not checked | Not checked | Yes, of 1,407,593 voters | Not checked | Yes, of 1,556,789 voters |
+| Packets for a voter: before the cut, and in all | | 135, 489 | 113, 264 | 124, 224 | 116, 434 | 113, 184 |
+| Handovers for a full link | | 1,249 | 230 | 227 | 1,986 | 199 |
+| From a town's close to its last mix, median | | | | 4.6 s | | 4.1 s |
+
+We stopped runs 16, 19 and 20 at 400, 560 and 470 s, while voters were still waiting for an answer. The report calls run 22 void, since eight of the voters' machines were at some time over 90% busy while over 5% of their voters went unserved. Eleven machines were added for run 23 while run 21 was under way.
+
+**Run 22 broke a promise.** It left 105,343 punctual voters in no count. The seals of 26 towns say that they could not count. The violations that the report kept name three other towns. M0217 and M0241 left hundreds out, and list an interruption until the hard stop, so they probably bear only the weaker mark of a wait that was cut short. M0056 closed at 242 s without seven voters who began in the last 0.04 s before last call. We traced none of these further.
+
+**In every one of these runs the service had fallen before the cut.** So the shortage was larger than it took for 0.11.0 to collapse, and these runs show an overload with a power cut on top. We tried no higher cap.
+Only run 15 kept up until the return. It had an earlier build, another seed and hosts much like those of run 22. The seed places the replicas, and 0.11.0 too fell early on the other two seeds. But **we cannot rule out that a change after 5746c55d, such as pacing the spare keepers, made things worse.** Playing both builds on seed 110201 would show it.
+
+Ten towns of run 21 closed only at the hard stop, three minutes after the last voter had been served. In nine of them the last interruption was a reported one, and the six that we looked at never ended.
+
+### Where the time goes
+
+This is run 22, the last one. The job took **332.9 s** from the opening to the federal total, and its limit is **188.4 s**, of which 188 s are the fixed hours. The limits and the columns are counted [as before](where-the-time-goes.md#the-table).
+
+| Phase, and what it counts from | Limit | Offices: half, 90%, last | Machines: half, 90%, last | Computing | Kernel | Tunnel and others | Disk | Idle | Stolen | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Opening, from the command | 3 | 10.5, 12.5, 15.7 | 13.7, 15.7, 15.7 | 15% | 11% | 31% | 3% | 22% | 17% | A slower machine, for 53 of the last 61 |
+| Rush, from last call | 1.0 | 5.9, 82.2, 334.3 | 177.4, 334.3, 334.3 | 20% | 15% | 22% | 5% | 22% | 15% | All of the last 56 had an interruption, and 30 a slower machine. Some voters fetched their receipts only after the total |
+| Close logged, from the closing time | 0.03 | 12.8, 107.4, 135.9 | 125.3, 135.9, 135.9 | 14% | 12% | 20% | 4% | 33% | 16% | The same. 48 towns stayed open until the hard stop. The last, M0041, had replicas on a capped machine, a dark one, and one that had 48% stolen |
+| Last mix | 0.14 | 20.6, 107.8, 143.6 | 132.4, 143.6, 143.6 | 11% | 10% | 16% | 4% | 43% | 17% | All had closed late |
+| Sum recorded by the holders | 0.2 | 22.8, 107.9, 144.2 | 132.6, 144.2, 144.2 | 11% | 9% | 16% | 4% | 45% | 16% | All had mixed late |
+| Embargo over | 0.2 | 135.9, 136.0, 144.2 | 136.1, 144.2, 144.2 | 8% | 8% | 14% | 2% | 55% | 13% | Waiting for others: for M0041's close |
+| Count | 0.24 | 136.0, 136.3, 144.7 | 136.6, 144.7, 144.7 | 19% | 14% | 17% | 6% | 29% | 15% | M0134 had mixed for 15 s, on that slower machine |
+| Seal | 0.26 | 136.1, 136.3, 144.7 | 136.6, 144.7, 144.7 | 13% | 12% | 15% | 5% | 39% | 17% | The same |
+| Provinces' totals | 0.30 | 136.5, 137.4, 144.8 | 137.1, 144.8, 144.8 | 7% | 8% | 12% | 2% | 56% | 15% | Waiting for others: P134 for M0134 |
+| Regions' totals | 0.33 | 139.3, 144.8, 144.8 | 139.3, 144.8, 144.8 | 5% | 6% | 11% | 1% | 65% | 13% | R02 for P134 |
+| Federal total | **0.37** | **144.9** | 144.9 | 3% | 5% | 10% | 1% | 68% | 13% | For R02 |
+
+In run 21 the job took 481.0 s, against a limit of 420.4 s. Half of the towns had closed after 0.2 s and 90% after 0.5 s, and the last mixes followed after 4.4 and 6.3 s. All then waited for the ten that closed after 60 s.
+
+## Fewer machines and a longer cut
+
+Run 23 was B of 16bb1c6f on one region, with seed 110301. It had six machines for servers, of which one was dark from 60 to 160 s and two were capped at 70,000. Hosts took 18%, and 32% from the worst. It was not audited.
+
+**It did not level off.** It served 54% of its arrivals before the cut, and 5% in its worst ten seconds. After the last arrival it served 160 to 840 a second, where 2,932 had come. At 400 s, 46% had a receipt, and eight of 142 towns had not closed.
+
+Only about 500 of the city's voters got a receipt from 60 s on, although its leader's machine was half idle and had a free link. Five of its six keeper offices had their majority on the two capped machines, whose links stayed full of other towns' dials: 32,000 to 42,000 a second each. A new leader needed 70 s before it could serve.
+
+## What stands in the way
+
+| Obstacle | The measurement that shows it |
+| --- | --- |
+| **Without a waiting room, dials still grow with the crowd.** They cross the link before any gate | From 140 to 180 s voters sent 474,000 first packets a second in run 22, and 829,000 in 0.11.0's run 16. With a room it was 118,000, and the queues stayed under 0.3 s |
+| **A town is as slow as the machines of its keepers,** and the largest towns keep each other's logs | The city in runs 6 and 23 |
+| **After the return, servers send each other more for less** | In run 21 they sent 251,000 times a second in the cut, and 345,000 after it, for two thirds of the service. We did not count those messages by kind |
+| A leader on a machine that lacks processors keeps the lead | Run 18 |
+| Reported interruptions still last until the hard stop | Runs 15 and 21 |
 
 ## Our wrong guesses
 
