@@ -104,3 +104,13 @@ Other work took 43 to 60% of the machine during this run, and the host stole 10 
 | e915b6ae | 80.1% (38 s), 67.8% (95 s), 80.9% (20 s) |
 
 The share follows the stolen time on both commits, and at the same stolen time they are within two points. Three runs each cannot show a smaller difference.
+
+## Three heavy scenarios that failed for the machine's sake
+
+| Scenario | What happened | How we know |
+| --- | --- | --- |
+| `overload-32` and `surge-across-close` gave no total | Files from other work had filled the disk, so keepers took no more copies | Their logs say so, and under 1 GB was free |
+| `checks/shared` served 82% | The virtual machine stood still for 75 s, and its clock then leapt past the hard stop | The report's note of the clock, and the kernel's log |
+| `overload-32` served 27%, three minutes later | The machine was much slower just after that stop. The kernel took twice as much time as computing did | Run in turn a few minutes later, 63bc5baf served 64% and a600f20a 71%. Before the stop, 282125b6 had served 100% |
+
+The cause of the last is inferred. That scenario's floor is 60%, so a slow host can fail it with any build.
