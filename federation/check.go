@@ -25,6 +25,9 @@ func (m *Manifest) check() error {
 	if m.PaperFloor < 1 || m.PaperFloor > MaxPaperFloor {
 		return fmt.Errorf("the floor for paper counts is %d, and must be from 1 to %d", m.PaperFloor, MaxPaperFloor)
 	}
+	if m.Waivers > AllWaivers {
+		return errors.New("it has an unknown waiver")
+	}
 	for i := range m.Offices {
 		if err := cmp.Or(m.Offices[i].check(m.Offices[i].Municipal()), m.checkCohorts(&m.Offices[i])); err != nil {
 			return fmt.Errorf("office %s: %w", m.Offices[i].ID, err)
@@ -51,6 +54,11 @@ func (m *Manifest) check() error {
 func (o *Office) check(municipal bool) error {
 	if err := cmp.Or(CheckText("name", o.Name, MaxNameBytes), CheckNumber(o.Number), checkWebAddress("waiting room", o.WaitingRoom)); err != nil {
 		return err
+	}
+	if o.Operator != "" {
+		if err := CheckText("operator", o.Operator, MaxNameBytes); err != nil {
+			return err
+		}
 	}
 	if err := o.checkDoors(municipal); err != nil {
 		return err

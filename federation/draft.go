@@ -25,14 +25,16 @@ type Draft struct {
 	Groups     []Group
 	PaperFloor int // zero stands for the floor of Mixing
 	SecondPage string
+	Waivers    Waivers
 }
 
 // A DraftOffice is what an office sends in, and its place in the tree.
 type DraftOffice struct {
 	ID, Name  string
 	Number    string
-	Parent    string // an id; empty at the top
-	Operator  string // decides its roles, as [Operators] says, and is no part of the manifest
+	Parent    string   // an id; empty at the top
+	Operator  string   // decides its roles, as [Operators] says
+	Providers []string // of its machines, where those are not the operator's own; no part of the manifest
 	Replicas  []Replica
 	Officials []sig.PublicKey // an office with children needs OfficialsQuorum
 	Exchange  sig.ExchangeKey // that of [Secrets.Exchange]
@@ -71,7 +73,7 @@ func (o DraftOffice) under(parent int) Office {
 		ID: o.ID, Name: o.Name, Parent: parent, Replicas: o.Replicas, Doors: o.Doors, Officials: o.Officials, Exchange: o.Exchange,
 		Electorate: uint64(o.RollSize), Reserve: uint64(o.Reserve), RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway,
 		Paper: uint64(o.Paper), TestCodes: uint64(o.TestCodes), Places: o.Places, Cohorts: o.Cohorts, JoinedRoots: o.JoinedRoots, Number: o.Number,
-		TownsHash: o.TownsHash, WaitingRoom: o.WaitingRoom,
+		TownsHash: o.TownsHash, WaitingRoom: o.WaitingRoom, Operator: o.Operator,
 	}
 }
 
@@ -100,7 +102,7 @@ func (d *Draft) Freeze(organiser sig.PrivateKey) ([]byte, error) {
 		return nil, err
 	}
 	m.Zone = zoneAround(d.Zone, m.Referenda) // whose times are now known to be in range
-	if err := m.chooseRoles(operatorsOf(d.Offices)); err != nil {
+	if err := m.chooseRoles(); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(m.Zone.check(), m.checkRelays()); err != nil {
@@ -130,7 +132,7 @@ func (d *Draft) Outline() (*Manifest, error) {
 
 // resolve turns ids into indexes.
 func (d *Draft) resolve() (*Manifest, error) {
-	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces, Groups: d.Groups}
+	m := &Manifest{Version: Version, Name: d.Name, Mixing: d.Mixing.withDefaults(), Replaces: d.Replaces, Groups: d.Groups, Waivers: d.Waivers}
 	m.Classes, m.PaperFloor, m.SecondPage = d.Classes, cmp.Or(d.PaperFloor, d.Mixing.Floor), d.SecondPage
 	if m.Earlier = d.Earlier; d.Replaces != [32]byte{} {
 		m.Earlier = m.Corrected()

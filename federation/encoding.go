@@ -30,7 +30,7 @@ const (
 	// LineageVersion is the first that declares which vote it follows or corrects. It also has the rule of
 	// plurality, up to six keepers for an office, waiting rooms and the address of the second page.
 	LineageVersion = 6
-	// SteadyVersion has the voters' own deadlines. Its offices follow stricter rules, which earlier logs would not meet.
+	// SteadyVersion has the voters' own deadlines, the operators and the [Waivers]. Its offices follow stricter rules, which earlier logs would not meet.
 	SteadyVersion = 7
 	// Version is that of a new manifest.
 	Version = 7
@@ -152,6 +152,9 @@ func (m *Manifest) encodeHead() []byte {
 	if m.Version >= LineageVersion {
 		b = wire.AppendList(appendText(b, m.SecondPage), m.Earlier, appendEarlierVote)
 	}
+	if m.Version >= SteadyVersion {
+		b = append(b, byte(m.Waivers))
+	}
 	return b
 }
 
@@ -185,6 +188,9 @@ func readHead(r *wire.Reader, version int) *Manifest {
 	if version >= LineageVersion {
 		m.SecondPage, m.Earlier = readText(r), wire.ReadList(r, MaxEarlierVotes, readEarlierVote)
 	}
+	if version >= SteadyVersion {
+		m.Waivers = Waivers(r.U8())
+	}
 	return m
 }
 
@@ -197,6 +203,9 @@ func (m *Manifest) appendOffice(b []byte, o Office) []byte {
 	}
 	if m.Version >= LodgingVersion {
 		b = wire.AppendList(rootKeys.appendEmpty(appendText(b, o.Number)), o.Keepers, wire.AppendU16)
+	}
+	if m.Version >= SteadyVersion {
+		b = appendText(b, o.Operator)
 	}
 	// Only a municipal office has relays, so their number says what follows.
 	b = wire.AppendList(b, o.Relays, func(b []byte, id ReplicaID) []byte {
@@ -250,6 +259,9 @@ func (m *Manifest) readOffice(r *wire.Reader) Office {
 		o.Number = readText(r)
 		rootKeys.readEmpty(r)
 		o.Keepers = readIndexes(r, m.mostKeepers())
+	}
+	if m.Version >= SteadyVersion {
+		o.Operator = readText(r)
 	}
 	o.Relays = wire.ReadList(r, MaxRelays, func(r *wire.Reader) ReplicaID {
 		return ReplicaID{Office: r.U16(), Replica: r.U8()}

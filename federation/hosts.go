@@ -8,11 +8,22 @@ import (
 
 // Host returns the host of the replica's address, in one spelling.
 func (r Replica) Host() string {
-	host := strings.Trim(r.Address[:max(strings.LastIndexByte(r.Address, ':'), 0)], "[]")
+	return FoldHost(r.Address[:max(strings.LastIndexByte(r.Address, ':'), 0)])
+}
+
+// FoldHost gives all spellings of a host's name or IP address the same one.
+func FoldHost(host string) string {
+	host = strings.Trim(host, "[]")
 	if address, err := netip.ParseAddr(host); err == nil {
 		return address.Unmap().String()
 	}
 	return strings.TrimSuffix(strings.ToLower(host), ".")
+}
+
+// IsLoopback reports whether a folded host is the name that every machine has for itself.
+func IsLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || strings.HasSuffix(host, ".localhost") || err == nil && address.IsLoopback()
 }
 
 // RunsOn reports whether a replica of the office is on a host, as [Replica.Host] spells it.

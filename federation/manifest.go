@@ -30,6 +30,7 @@ type Replica struct {
 type Office struct {
 	ID, Name   string
 	Number     string // the official one, for exports; may be empty
+	Operator   string // folded, from version 7; see [Operators]
 	Parent     int    // -1 at the top
 	Children   []int  // ascending, which is also the order of the office's slots
 	Replicas   []Replica
@@ -200,6 +201,7 @@ type Manifest struct {
 	SecondPage string
 	// Earlier has the votes that this one follows or corrects, from version 6. See lineage.go.
 	Earlier []EarlierVote
+	Waivers Waivers
 
 	amended     *amended
 	onlyInForce bool // see [Manifest.InForce]

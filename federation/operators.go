@@ -25,10 +25,11 @@ func FoldOperator(name string) string {
 	}, name)
 }
 
-func operatorsOf(offices []DraftOffice) Operators {
-	operators := make(Operators, len(offices))
-	for i := range offices {
-		operators[i] = offices[i].Operator
+// Operators returns those that the offices have named. A manifest before version 7 has none.
+func (m *Manifest) Operators() Operators {
+	operators := make(Operators, len(m.Offices))
+	for i := range m.Offices {
+		operators[i] = m.Offices[i].Operator
 	}
 	return operators
 }
@@ -56,7 +57,8 @@ func (o Operators) inSameHands(office int, others []int) (n int) {
 }
 
 // chooseRoles gives each office its keepers, holders and relays.
-func (m *Manifest) chooseRoles(operators Operators) error {
+func (m *Manifest) chooseRoles() error {
+	operators := m.Operators()
 	m.chooseKeepers(operators)
 	assignRelays(m.Offices, operators)
 	return m.CheckOperators(operators)
@@ -74,7 +76,7 @@ func CheckLayout(offices []DraftOffice) error {
 	for i := range m.Offices {
 		m.Offices[i].Replicas = make([]Replica, MinRelays) // whose number and addresses have no bearing on it
 	}
-	return m.chooseRoles(operatorsOf(offices))
+	return m.chooseRoles()
 }
 
 // CheckOperators returns an error if one operator has an office together with a relay or a holder

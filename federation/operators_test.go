@@ -72,7 +72,7 @@ func chosenFor(t *testing.T, offices []DraftOffice) *Manifest {
 	if err != nil || m.linkChildren() != nil {
 		t.Fatal(err)
 	}
-	m.chooseKeepers(operatorsOf(offices))
+	m.chooseKeepers(m.Operators())
 	return m
 }
 
@@ -116,8 +116,8 @@ func TestTownsOwnOperatorNeverRunsTwoOfItsRecorders(t *testing.T) {
 		if len(m.Offices[1].Keepers) < MaxKeepers { // as an organiser with another program could choose them
 			m.Offices[1].Keepers = append(m.Offices[1].Keepers, 3, 5, 7)
 		}
-		if m.Offices[1].KeepersRecord = true; strings.Contains(fmt.Sprint(m.operatorFaults(1, operatorsOf(offices))), "two of its recorders") == wantsSix {
-			t.Errorf("with %d operators, six recorders have the faults %v", operators, m.operatorFaults(1, operatorsOf(offices)))
+		if m.Offices[1].KeepersRecord = true; strings.Contains(fmt.Sprint(m.operatorFaults(1, m.Operators())), "two of its recorders") == wantsSix {
+			t.Errorf("with %d operators, six recorders have the faults %v", operators, m.operatorFaults(1, m.Operators()))
 		}
 	}
 }

@@ -103,10 +103,7 @@ func (m *Manifest) signersAbove(office int) (above []int) {
 
 // trustedBy lists the offices whose replicas' signatures an office's voters meet, in ascending order.
 func (m *Manifest) trustedBy(office int) []int {
-	trusted := slices.Concat([]int{office}, m.Offices[office].Holders)
-	for _, relay := range m.Offices[office].Relays {
-		trusted = append(trusted, relay.Office)
-	}
+	trusted := append(m.Helpers(office), office)
 	// The depth is bounded here because nobody has checked the tree of a part that is being read.
 	above := m.Offices[office].Parent
 	for depth := 1; depth < MaxDepth && m.HasOffice(above); depth++ {

@@ -256,3 +256,11 @@ A model that had not written the pace found both. It also read three of the repl
 ## A promise that the firm deadline has narrowed
 
 "A voter who is back before the closing time is served" and "using a second device costs no vote" now have [one exception](../docs/guarantees.md#unseen-outages). It needs a plan that names `deadline`, a first try that reached no server, an outage that the office has not seen, and a second device after the deadline. That device sends the same bytes as a latecomer's, so [no rule can serve one and refuse the other](bugs/vote-after-the-deadline-counted.md#punctual-voters-were-refused). A plan that names `closes` keeps both promises whole.
+
+### Tests that changed with the waivers
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `setup`'s two tests of the waiting room, and `TestNoLetterNamesAnotherPageThanTheManifest` | They had a voting page without a second one, which is [now refused](bugs/only-a-note-kept-secrets-apart.md) | The same, with a second page | Not yet |
+| `TestManifestFormatIsStable`, `TestFaultyEntriesAreRefused` | Manifest 7 has waivers and operators, and an entry has version 4 | The new fingerprint, and a refusal of version 5 | Not yet |
+| `TestNoMovePutsATownWithItsHoldersOperator` | It was marked | That only a named operator who runs no counterpart passes | Not yet |

@@ -22,9 +22,10 @@ type amendCmd struct {
 }
 
 type amendRequestCmd struct {
-	Dir     string `arg:"" type:"existingdir" help:"The directory of the replica or door, at the machine that is to run it."`
-	Address string `placeholder:"HOST:PORT" help:"Move the server to this address."`
-	Out     string `required:"" placeholder:"FILE" help:"A new file for the request."`
+	Dir      string `arg:"" type:"existingdir" help:"The directory of the replica or door, at the machine that is to run it."`
+	Address  string `placeholder:"HOST:PORT" help:"Move the server to this address."`
+	Operator string `placeholder:"NAME" help:"Who runs the host of that address, if the office has no server on it yet."`
+	Out      string `required:"" placeholder:"FILE" help:"A new file for the request."`
 }
 
 func (c *amendRequestCmd) Run() error {
@@ -33,7 +34,7 @@ func (c *amendRequestCmd) Run() error {
 		return err
 	}
 	m := dir.Manifest
-	a, err := dir.RequestAmendment(c.Address, time.Now())
+	a, err := dir.RequestAmendment(c.Address, c.Operator, time.Now())
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func TestNoLetterNamesAnotherPageThanTheManifest(t *testing.T) {
 	letters := "referendum letters print voters --address street --out letters --fingerprint '" + f.Manifest.Fingerprint() + "' --page "
 	v.expectFailure(letters+"https://vote.exampel.org/", "the manifest names the voting page https://vote.example.org/")
 	for _, page := range []string{"https://vote.example.org", "'https://vote.example.org/?lang=de'"} {
-		v.expectFailure(letters+page, "voters/roll") // which is what it reads next
+		v.expectFailure(letters+page, "which also serves the voting page")
+		v.expectFailure(letters+page+" --second-page https://check.example.net/", "voters/roll") // which is what it reads next
 	}
 }

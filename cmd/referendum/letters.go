@@ -38,14 +38,15 @@ func (*lettersTemplateCmd) Run() error {
 type lettersPrintCmd struct {
 	Voters string `arg:"" help:"The directory that roll import made."`
 	announced
-	Page     string   `required:"" placeholder:"URL" help:"The address of the voting page. If the manifest names one, it must be that."`
-	Address  []string `required:"" placeholder:"HEADING" sep:"none" help:"The column for one line of the address, or several joined by +. Repeat it for each line."`
-	Roll     []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
-	Template string   `placeholder:"FILE" help:"Your own template."`
-	Language string   `placeholder:"TAG" help:"A language that the plan has the questions in. The letter itself is built in for de, en, fr and it."`
-	Texts    string   `type:"existingdir" placeholder:"DIR" help:"Translations of the letter, named like rm.json."`
-	Zone     string   `placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: the plan's, or if it names none this machine's)."`
-	Out      string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
+	Page       string   `required:"" placeholder:"URL" help:"The address of the voting page. If the manifest names one, it must be that."`
+	SecondPage string   `placeholder:"URL" help:"Where voters check their choices, on another operator's host, if the manifest does not say."`
+	Address    []string `required:"" placeholder:"HEADING" sep:"none" help:"The column for one line of the address, or several joined by +. Repeat it for each line."`
+	Roll       []string `placeholder:"FILE" sep:"none" help:"If the office shares a ballot box: each roll in the box."`
+	Template   string   `placeholder:"FILE" help:"Your own template."`
+	Language   string   `placeholder:"TAG" help:"A language that the plan has the questions in. The letter itself is built in for de, en, fr and it."`
+	Texts      string   `type:"existingdir" placeholder:"DIR" help:"Translations of the letter, named like rm.json."`
+	Zone       string   `placeholder:"NAME" help:"The time zone, such as Europe/Zurich (default: the plan's, or if it names none this machine's)."`
+	Out        string   `required:"" placeholder:"DIR" help:"A new directory for the letters."`
 }
 
 func (c *lettersPrintCmd) Run(ctx context.Context) error {
@@ -54,6 +55,10 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if err := setup.CheckVotingPage(m, c.Page); err != nil {
+		return err
+	}
+	second, err := setup.SecondPage(m, c.Page, c.SecondPage)
+	if err != nil {
 		return err
 	}
 	own, err := setup.ReadOwnRoll(filepath.Join(c.Voters, residents.RollName))
@@ -72,7 +77,7 @@ func (c *lettersPrintCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mailing, err := letters.NewMailing(m, office, own.Label().Office, c.Page, c.Language, local)
+	mailing, err := letters.NewMailing(m, office, own.Label().Office, letters.Pages{Voting: c.Page, Second: second}, c.Language, local)
 	if err != nil {
 		return err
 	}

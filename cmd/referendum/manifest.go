@@ -131,7 +131,7 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 	}
 	printManifest(frozen.Manifest)
 	warn(setup.Warnings(frozen.Manifest, time.Now(), frozen.OnlinePercent))
-	warn(preflight.IndispensableProviders(frozen.Manifest, preflight.OperatorsAsProviders(frozen.Operators)))
+	warn(preflight.IndispensableProviders(frozen.Manifest, preflight.OperatorsAsProviders(frozen.Operators())))
 	if c.Preview {
 		fmt.Fprintln(stdout, "\nThis is a preview. Nothing is frozen.")
 	}
@@ -253,6 +253,9 @@ func printManifest(m *federation.Manifest) {
 	}
 	if m.SecondPage != "" {
 		fmt.Fprintf(stdout, "Second page: %s\n", m.SecondPage)
+	}
+	for _, waiver := range setup.Waived(m) {
+		fmt.Fprintf(stdout, "Waived:      %s\n", waiver)
 	}
 	printTest(m)
 	for _, office := range m.Offices {

@@ -88,6 +88,9 @@ func (c *secretsBackupCmd) Run(ctx context.Context) (err error) {
 	if err := durable.WriteFile(c.Out, durable.Secret, file); err != nil {
 		return err
 	}
+	if err := setup.NoteLockers(b.Manifest, b.Office, officials, filepath.Dir(c.Manifest)); err != nil {
+		return err
+	}
 	fmt.Fprintf(stdout, "%s has all that a rebuild of %s needs. Any two of its %d officials can open it. Keep copies away from the replicas.\n",
 		c.Out, sent.ID, len(officials))
 	return nil
@@ -150,7 +153,9 @@ func (c *secretsRelockCmd) Run(ctx context.Context) error {
 	// The successor may have been replaced in turn.
 	officials := vault.Successors(slices.Concat(locked.Officials, added), append(boards, lastBoard(ctx, b))...)
 	if !slices.Equal(officials, locked.Officials) {
-		err = b.Relock(c.Backup, officials)
+		if err = setup.CheckLockers(b.Manifest, b.Office, officials, filepath.Dir(c.Backup)); err == nil {
+			err = b.Relock(c.Backup, officials)
+		}
 	} else if !resumed {
 		err = fmt.Errorf("%s is locked for no key that this appointment replaces, so nothing was changed", c.Backup)
 	}

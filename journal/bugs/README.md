@@ -299,6 +299,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
+- [Only a note kept the two sides of a secret apart](only-a-note-kept-secrets-apart.md)
 - [Orders, returns and withdrawals got through only by the leader's address](only-the-leader-took-errands.md)
 - [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)
@@ -307,7 +308,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An order took effect before a mended network had brought every keeper back](order-outruns-a-returning-network.md)
 - [A start by order overlooked the one replica that had an entry](order-passes-for-fruitless-elections.md)
 - [An order reached questions whose logs did not have it](order-reached-closed-questions.md)
-- [An order did nothing while every keeper office lacked a replica](order-without-a-whole-keeper.md)
+- [An order did nothing while every keeper office lacked a replica, and the first fix could lose entries](order-without-a-whole-keeper.md)
 - [An office that was stopped while it wrote counted as crashed](orderly-stop-not-noted.md)
 - [A waiting office took orders to leave out all its keepers](orders-give-up-every-keeper.md)
 - [An upgraded office called its keepers silent](other-release-is-called-silent.md)

@@ -12,4 +12,4 @@
 
 **Cost.** That host cannot serve even in an emergency.
 
-**Still open.** Another host of the same operator passes. No program can find out who runs a new host. A manifest could record the operators, and the request could name one, which would catch mistakes but no lie. That needs a new manifest version, and was not built.
+Another host of the same operator passed this check, until [the manifest named operators](only-a-note-kept-secrets-apart.md).

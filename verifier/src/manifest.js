@@ -111,6 +111,7 @@ export function parseManifest(file) {
     const { replaces, paperFloor, classes, groups } = version >= 5 ? readRestOfHead(r) : { replaces: undefined, paperFloor: mixing.floor, classes: 0, groups: [] };
     if (version >= 6) readWebAddress(r);
     const repeated = version >= 6 ? readEarlierVotes(r, replaces) : [];
+    must(version < 7 || r.u8() < 16, "it has an unknown waiver");
     const records = [r.since(0)];
     const offices = readRecords(r, records, () => readOffice(r, version));
     const top = linkTree(offices);
@@ -296,6 +297,8 @@ function readOffice(r, version) {
   if (version >= 5) readNumber(r);
   if (version >= 5) readReserved(r, "root keys of replicas");
   const keepers = version >= 5 ? r.list(() => r.u16()) : [];
+  const operator = version >= 7 ? r.bytes() : Buffer.alloc(0);
+  if (operator.length > 0) plainText(operator, 200);
   const relays = r.list(() => ({ office: r.u16(), replica: r.u8() }));
   const roll = relays.length > 0 ? { size: r.u32(), root: r.take(32) } : undefined;
   must(!roll || r.take(32).some((byte) => byte !== 0), "a gateway key is zero");

@@ -53,8 +53,8 @@ func TestNoFormatChangesUnderOneVersion(t *testing.T) {
 var changedSinceTheLastRelease = []string{
 	// The entry of a seal or a declaration may end with one more byte. One without it is read as before.
 	"# rollup.openFilling",
-	// A question has its deadlines only in manifest 7.
-	"# federation.appendReferendum", "# federation.readReferendum",
+	// A question has its deadlines only in manifest 7, and the head its waivers.
+	"# federation.appendReferendum", "# federation.readReferendum", "# federation.readHead",
 	// The answer to an announcement passes only between servers.
 	"# extension.Peer",
 	// A certificate of version 3 is still read, and keeps its rules.

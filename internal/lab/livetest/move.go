@@ -17,7 +17,7 @@ func (f *Federation) Move(id federation.ReplicaID) {
 	o, listener := f.running[id].options, must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	o.Dir = f.t.TempDir()
 	dir := must.Get(setup.Write(o.Dir, setup.Contents{Manifest: f.Manifest, Secrets: f.Secrets[id.Office][id.Replica], Roll: f.Rolls[id.Office], Replacement: true}))
-	a := must.Get(dir.RequestAmendment(listener.Addr().String(), time.Now()))
+	a := must.Get(dir.RequestAmendment(listener.Addr().String(), "", time.Now()))
 	f.SignAmendment(a)
 
 	client := remote.NewClient(f.Manifest, remote.ClientConfig{Official: true})

@@ -120,7 +120,7 @@ func (inv *Inventory) folders(c HostsConfig) (map[string]*Folder, error) {
 		case h.Operator != c.Operator:
 		case c.Replace == "":
 			folders[h.Name] = &Folder{Host: h, Path: path}
-		case foldHost(c.Replace) == h.Name:
+		case federation.FoldHost(c.Replace) == h.Name:
 			folders[h.Name] = &Folder{Host: h, Path: path + ".replacement"}
 		}
 	}

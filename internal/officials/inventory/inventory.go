@@ -93,7 +93,7 @@ func parseHost(line residents.Line) (*Host, error) {
 	if err := cmp.Or(line.CheckHeading("provider"), line.CheckHeading("first_port"), line.CheckHeading("certificate"), line.CheckHeading("key")); err != nil {
 		return nil, err
 	}
-	h := &Host{Name: foldHost(line.Cells[0]), Operator: federation.FoldOperator(line.Cells[1]), line: line.Number}
+	h := &Host{Name: federation.FoldHost(line.Cells[0]), Operator: federation.FoldOperator(line.Cells[1]), line: line.Number}
 	h.offices = strings.FieldsFunc(line.Cells[2], func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' })
 	h.Provider = cmp.Or(federation.FoldOperator(optional(line, "provider")), h.Operator)
 	h.Certificate, h.Key = optional(line, "certificate"), optional(line, "key")
@@ -120,8 +120,6 @@ func optional(line residents.Line, heading string) string {
 	cell, _ := line.Under(heading)
 	return cell
 }
-
-func foldHost(name string) string { return federation.Replica{Address: name + ":"}.Host() }
 
 // findOperator returns the inventory's spelling of a name that a person gave.
 func (inv *Inventory) findOperator(name string) (string, error) {

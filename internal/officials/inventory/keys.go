@@ -125,12 +125,17 @@ func (c KeysConfig) create(id string, hosts []*Host, seats *seating, officials [
 	if len(node.Children) > 0 && len(officials) < federation.OfficialsQuorum {
 		return fmt.Errorf("it has offices under it, so --officials needs a folder %s with the .pub files of two or more officials", id)
 	}
-	addresses, err := seats.place(hosts)
+	chosen := seats.pick(hosts)
+	addresses, err := seats.place(chosen)
 	if err != nil {
 		return err
 	}
+	var providers []string
+	for _, h := range chosen {
+		providers = append(providers, h.Provider)
+	}
 	_, err = setup.CreateOffice(keysDir(c.Dir, id), setup.Office{
-		ID: id, Name: node.Name, Parent: node.Parent, Operator: c.Operator,
+		ID: id, Name: node.Name, Parent: node.Parent, Operator: c.Operator, Providers: providers,
 		Addresses: addresses, TakesVotes: len(node.Children) == 0, Officials: officials,
 	})
 	return err
@@ -209,10 +214,9 @@ func (s *seating) pick(hosts []*Host) (chosen []*Host) {
 	return chosen
 }
 
-// place returns an office's addresses, on some of the given hosts. Replica 0 leads
+// place returns an office's addresses, on the hosts that were picked for it. Replica 0 leads
 // at first, and voters try it first, so the hosts take turns at having that one.
-func (s *seating) place(hosts []*Host) (addresses []string, _ error) {
-	chosen := s.pick(hosts)
+func (s *seating) place(chosen []*Host) (addresses []string, _ error) {
 	slices.SortStableFunc(chosen, func(a, b *Host) int { return s.leaders[a] - s.leaders[b] })
 	for number, h := range chosen {
 		port := max(h.FirstPort, s.lastPort[h])

@@ -30,7 +30,7 @@ func TestAReplacementHasTheServersThatMovedToItsHost(t *testing.T) {
 	s.freeze(t)
 	state := filepath.Join(stateDir, VoteName(s.m), "E1-0")
 	dir := must.Get(setup.Open(filepath.Join(must.Get(s.hosts("alp", ""))[0].Path, state)))
-	a := must.Get(dir.RequestAmendment("a2.example:9000", time.Now()))
+	a := must.Get(dir.RequestAmendment("a2.example:9000", "", time.Now()))
 	for _, official := range []string{"EAST-chair", "EAST-clerk"} {
 		key := must.Get(setup.ReadKey(s.path(official + ".key")))
 		must.Do(a.Sign(s.m, &key))
@@ -48,7 +48,7 @@ func TestAHostThatAllServersHaveLeftCanBeDropped(t *testing.T) {
 	s := newSite(t)
 	s.freeze(t)
 	for _, path := range must.Get(filepath.Glob(filepath.Join(must.Get(s.hosts("alp", ""))[0].Path, stateDir, VoteName(s.m), "*"))) {
-		a := must.Get(must.Get(setup.Open(path)).RequestAmendment(fmt.Sprint("a4.example:", 9000+len(s.m.Amendments())), time.Now()))
+		a := must.Get(must.Get(setup.Open(path)).RequestAmendment(fmt.Sprint("a4.example:", 9000+len(s.m.Amendments())), "a", time.Now()))
 		for _, official := range []string{"-chair", "-clerk"} {
 			key := must.Get(setup.ReadKey(s.path(s.m.Offices[s.m.OrderSigners(a.Server.Office)].ID + official + ".key")))
 			must.Do(a.Sign(s.m, &key))

@@ -28,7 +28,7 @@ func BenchmarkPrint(b *testing.B) {
 	dir := filepath.Join(b.TempDir(), "voters")
 	must.Get(residents.Import(b.Context(), residents.List{Reader: strings.NewReader(list.String()), Office: "M0"}, 0, dir))
 	roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
-	mailing := must.Get(NewMailing(federationtest.New(federationtest.Flat(2)).Manifest, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	mailing := must.Get(NewMailing(federationtest.New(federationtest.Flat(2)).Manifest, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC))
 	out, before := filepath.Join(b.TempDir(), "letters"), self.CPU()
 	for b.Loop() {
 		must.Get(mailing.Print(b.Context(), Template, Codes{dir, roll, address}, out))

@@ -46,10 +46,10 @@ func TestALetterHasAllThatAVoterNeeds(t *testing.T) {
 	all := must.Get(read(codes))
 	voters, spares := all[:2], all[2:]
 	m := federationtest.New(federationtest.Flat(2)).Manifest
-	if _, err := NewMailing(m, 0, "M0", "https://vote.example.org/", "de", time.Time.UTC); err == nil {
+	if _, err := NewMailing(m, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "de", time.Time.UTC); err == nil {
 		t.Error("the letters would be in another language than was asked for")
 	}
-	mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
+	mailing, out := must.Get(NewMailing(m, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
 	for want, template := range map[string]string{
 		"must print":         "{{range .Letters}}{{.Code}}{{end}}",
 		`no column "county"`: `{{range .Letters}}{{.Column "county"}}{{.Code}}{{$.Fingerprint}}{{end}}`,
@@ -81,7 +81,7 @@ func TestALetterSaysWhereToCheckTheVote(t *testing.T) {
 	for planned, want := range map[string]string{"": page, "https://check.example.net/": "https://check.example.net/"} {
 		m, out := federationtest.New(federationtest.Flat(2)).Manifest, filepath.Join(t.TempDir(), "letters")
 		m.SecondPage = planned
-		must.Get(must.Get(NewMailing(m, 0, "M0", page, "", time.Time.UTC)).Print(t.Context(), Template, Codes{dir, roll, address}, out))
+		must.Get(must.Get(NewMailing(m, 0, "M0", Pages{Voting: page}, "", time.Time.UTC)).Print(t.Context(), Template, Codes{dir, roll, address}, out))
 		if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); !strings.Contains(text, "at this address only: <strong>"+want+"<") {
 			t.Errorf("the letter does not send its reader to %s:\n%s", want, text)
 		}
@@ -112,7 +112,7 @@ func TestNoLetterGivesVotersTheClerksLastMoment(t *testing.T) {
 	dir, roll := draw(t)
 	m, out := federationtest.New(federationtest.Flat(2)).Manifest, filepath.Join(t.TempDir(), "letters")
 	m.Referenda[0].PaperCloses = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
-	mailing := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	mailing := must.Get(NewMailing(m, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC))
 	must.Get(mailing.Print(t.Context(), Template, Codes{dir, roll, address}, out))
 	if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); strings.Contains(text, "6 April 2031") || !strings.Contains(text, "also vote on paper") {
 		t.Errorf("the letter is\n%s", text)
@@ -125,7 +125,7 @@ func TestAnOwnTemplateHasATimeForPaperUnderAnyPlanWithPaperPolls(t *testing.T) {
 	own := "{{range .Referenda}}Post it by {{.PaperCloses}}.{{end}}{{range .Letters}}{{.Code}} {{$.Fingerprint}}{{end}}"
 	for want, deadline := range map[string]time.Time{"6 April 2031, 12:00": {}, "6 April 2031, 11:00": closes.Add(-time.Hour)} {
 		m.Referenda[0].PaperCloses, m.Referenda[0].PaperDeadline = closes, deadline
-		mailing, out := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
+		mailing, out := must.Get(NewMailing(m, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC)), filepath.Join(t.TempDir(), "letters")
 		must.Get(mailing.Print(t.Context(), own, Codes{dir, roll, address}, out))
 		if text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html")))); !strings.Contains(text, want) {
 			t.Errorf("the letter lacks %q:\n%s", want, text)
@@ -138,7 +138,7 @@ func TestALetterIsWhollyInItsLanguage(t *testing.T) {
 	m := federationtest.New(federationtest.Flat(2)).Manifest
 	m.Referenda[0].PaperDeadline = time.Date(2031, 4, 6, 12, 0, 0, 0, time.UTC)
 	m.Referenda[0].PaperCloses = m.Referenda[0].PaperDeadline.Add(3 * time.Hour)
-	mailing := must.Get(NewMailing(m, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	mailing := must.Get(NewMailing(m, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC))
 	own := func(text string) fstest.MapFS { return fstest.MapFS{"sl.json": {Data: []byte(text)}} }
 	slovene := own(`{"paper": "Na papirju do: {paperCloses}.", "date.weekdays": "nedelja, ponedeljek, torek, sreda, četrtek, petek, sobota"}`)
 	for language, want := range map[string]string{

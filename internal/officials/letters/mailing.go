@@ -110,22 +110,36 @@ type Moment struct{ time.Time }
 
 func (m Moment) String() string { return figure.Moment(m.Time) }
 
-// NewMailing describes the vote at an office, or at a place that it counts, which has this folded id.
-// The function local puts a time into the readers' zone.
-func NewMailing(m *federation.Manifest, office int, id, page, language string, local func(time.Time) time.Time) (Mailing, error) {
+// Pages are the web addresses on a letter. Without a second one, voters check their choices at the first.
+type Pages struct{ Voting, Second string }
+
+func parsePage(what, page string) (string, error) {
 	address, err := url.Parse(page)
 	if err != nil || address.Hostname() == "" || address.Fragment != "" ||
 		address.Scheme != "https" && (address.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, address.Hostname())) {
-		return Mailing{}, fmt.Errorf("the voting page %q must be an address such as https://vote.example.org/", page)
+		return "", fmt.Errorf("the %s page %q must be an address such as https://vote.example.org/", what, page)
+	}
+	return address.String(), nil
+}
+
+// NewMailing describes the vote at an office, or at a place that it counts, which has this folded id.
+// The function local puts a time into the readers' zone.
+func NewMailing(m *federation.Manifest, office int, id string, pages Pages, language string, local func(time.Time) time.Time) (Mailing, error) {
+	page, err := parsePage("voting", pages.Voting)
+	if err == nil && pages.Second != "" && pages.Second != m.SecondPage { // the manifest's has kept its own rules
+		pages.Second, err = parsePage("second", pages.Second)
+	}
+	if err != nil {
+		return Mailing{}, err
 	}
 	o := &m.Offices[office]
-	mailing := Mailing{Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: address.String(), manifest: m, office: office}
+	mailing := Mailing{Federation: m.Name, Office: o.Name, Fingerprint: m.Fingerprint(), Page: page, manifest: m, office: office}
 	if _, err := mailing.Translate(language, nil); err != nil {
 		return Mailing{}, err
 	}
 	if m.Version >= federation.LineageVersion {
 		// Every copy of the page can check. The voting page itself still catches a hacked device, but not a false server.
-		mailing.SecondPage = cmp.Or(m.SecondPage, mailing.Page)
+		mailing.SecondPage = cmp.Or(m.SecondPage, pages.Second, page)
 	}
 	for _, place := range o.Places {
 		if federation.FoldID(place.ID) == id {

@@ -38,7 +38,7 @@ func TestEachBarcodeLeadsToItsResidentHoweverTheCodesAreSorted(t *testing.T) {
 	path := filepath.Join(dir, residents.LettersName)
 	lines := strings.SplitAfter(string(must.Get(os.ReadFile(path))), "\n")
 	must.Do(os.WriteFile(path, []byte(lines[0]+lines[2]+lines[1]), 0o600))
-	mailing, out := must.Get(NewMailing(federationtest.New(federationtest.Flat(2)).Manifest, 0, "M0", "https://vote.example.org/", "", time.Time.UTC)), dir+".out"
+	mailing, out := must.Get(NewMailing(federationtest.New(federationtest.Flat(2)).Manifest, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC)), dir+".out"
 	must.Get(mailing.Print(t.Context(), Template, Codes{dir, roll, address}, out))
 
 	text := string(must.Get(os.ReadFile(filepath.Join(out, "letters-0001.html"))))
@@ -66,7 +66,7 @@ func TestALetterHasOnlyItsOwnQuestions(t *testing.T) {
 	}
 	must.Get(residents.Import(t.Context(), residents.List{Reader: strings.NewReader(list), Office: "M0", Classes: classes}, 0, dir))
 	roll := must.Get(federation.ParseRoll(must.Get(os.ReadFile(filepath.Join(dir, residents.RollName)))))
-	mailing := must.Get(NewMailing(federationtest.New(spec).Manifest, 0, "M0", "https://vote.example.org/", "", time.Time.UTC))
+	mailing := must.Get(NewMailing(federationtest.New(spec).Manifest, 0, "M0", Pages{Voting: "https://vote.example.org/"}, "", time.Time.UTC))
 	const template = "{{range .Letters}}[{{.Name}}{{range $.Referenda}} {{.ID}}{{end}}]{{.Code}}{{$.Fingerprint}}{{end}}"
 	printed := must.Get(mailing.Print(t.Context(), template, Codes{Dir: dir, Roll: roll}, dir+".out"))
 	var got []string

@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -38,15 +37,10 @@ func SharedHosts(m *federation.Manifest, offices []int) (warnings []string) {
 func hostsInCommon(m *federation.Manifest, office *federation.Office, others []federation.ReplicaID) string {
 	var hosts []string
 	for _, id := range others {
-		if other := m.Offices[id.Office].Replicas[id.Replica]; office.RunsOn(other.Host()) && !isOwnMachine(other.Host()) {
+		if other := m.Offices[id.Office].Replicas[id.Replica]; office.RunsOn(other.Host()) && !federation.IsLoopback(other.Host()) {
 			hosts = append(hosts, other.Host())
 		}
 	}
 	slices.Sort(hosts)
 	return strings.Join(slices.Compact(hosts), ", ")
-}
-
-func isOwnMachine(host string) bool {
-	address, err := netip.ParseAddr(host)
-	return host == "localhost" || strings.HasSuffix(host, ".localhost") || err == nil && address.IsLoopback()
 }

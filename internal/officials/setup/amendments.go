@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -49,8 +50,8 @@ func WriteAmendments(m *federation.Manifest, manifestFile string) error {
 }
 
 // RequestAmendment draws a new key into the directory, and returns the amendment for officials to sign.
-// Without an address the server stays where it is.
-func (d *Directory) RequestAmendment(address string, now time.Time) (*federation.Amendment, error) {
+// Without an address the server stays where it is. The operator is whoever runs the host of that address, and may be empty if that is no new one.
+func (d *Directory) RequestAmendment(address, operator string, now time.Time) (*federation.Amendment, error) {
 	if address == "" {
 		address = d.Manifest.Replica(d.ID).Address
 	}
@@ -59,7 +60,7 @@ func (d *Directory) RequestAmendment(address string, now time.Time) (*federation
 	if err != nil {
 		return nil, err
 	}
-	if err := checkMove(d.Manifest, a); err != nil {
+	if err := cmp.Or(checkMove(d.Manifest, a), checkNewOperator(d.Manifest, a, operator)); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(d.Path, amendedKeyName(a.Key))
@@ -107,28 +108,6 @@ func checkMove(m *federation.Manifest, a *federation.Amendment) error {
 		}
 	}
 	return errors.Join(checkNeighbours(m, a), checkPorts([]string{a.Address}))
-}
-
-// checkNeighbours lets no move put a town on one host with its relay or holder, unless the manifest has that already.
-func checkNeighbours(m *federation.Manifest, a *federation.Amendment) error {
-	helps := func(helper, town int) bool {
-		isHelpers := func(relay federation.ReplicaID) bool { return relay.Office == helper }
-		return slices.Contains(m.Offices[town].Holders, helper) || slices.ContainsFunc(m.Offices[town].Relays, isHelpers)
-	}
-	own := &m.Offices[a.Server.Office]
-	sharedAtFirst := func(r federation.Replica) bool { return own.RunsOn(r.Host()) }
-	for office := range m.Offices {
-		servers := m.Offices[office].Servers()
-		if !helps(office, a.Server.Office) && !helps(a.Server.Office, office) || slices.ContainsFunc(servers, sharedAtFirst) {
-			continue
-		}
-		for server := range servers {
-			if id := (federation.ReplicaID{Office: office, Replica: server}); m.Replica(id).Host() == a.Host() {
-				return fmt.Errorf("%s runs on %s, and with %s on the same host its operator could read ballots, so choose another", m.ReplicaName(id), a.Host(), own.ID)
-			}
-		}
-	}
-	return nil
 }
 
 func amendedKeyName(key sig.PublicKey) string {

@@ -50,7 +50,7 @@ func TestABackupStandsInWithAKeyInForce(t *testing.T) {
 	f, folder := federationtest.New(federationtest.Flat(5, 5)), t.TempDir()
 	m, backup := f.Manifest, f.Secrets[0]
 	dir := must.Get(Write(folder, Contents{Manifest: m, Secrets: backup[0], Roll: f.Rolls[0]}))
-	a := must.Get(dir.RequestAmendment("", federationtest.Opens))
+	a := must.Get(dir.RequestAmendment("", "", federationtest.Opens))
 	f.SignAmendment(a)
 	must.Do(m.Amend(m.EncodeAmendments(a)))
 	for folder, replica := range map[string]int{folder: 0, t.TempDir(): 1} {
@@ -70,11 +70,11 @@ func TestANewDirectoryKeepsAMovedServerWhereItIsAndTakesNoUnusableAddress(t *tes
 	must.Do(m.Amend(m.EncodeAmendments(moved)))
 	must.Get(Write(folder, Contents{Manifest: m, Secrets: f.Secrets[0][0], Roll: f.Rolls[0], Replacement: true}))
 	dir := must.Get(Open(folder))
-	if a := must.Get(dir.RequestAmendment("", federationtest.Opens)); a.Address != moved.Address {
+	if a := must.Get(dir.RequestAmendment("", "", federationtest.Opens)); a.Address != moved.Address {
 		t.Errorf("it is sent to %s", a.Address)
 	}
 	for address, why := range map[string]string{m.Offices[1].Replicas[2].Address: "the address of M1/2", "moved.invalid:10080": "choose another"} {
-		_, err := dir.RequestAmendment(address, federationtest.Opens)
+		_, err := dir.RequestAmendment(address, "", federationtest.Opens)
 		wantError(t, err, why)
 		a, _ := f.Amendment(federation.ReplicaID{}, address)
 		file := filepath.Join(t.TempDir(), "request")

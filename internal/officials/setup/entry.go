@@ -17,7 +17,7 @@ import (
 
 const (
 	entrySuffix  = ".json"
-	entryVersion = 3 // version 1 has no exchange key
+	entryVersion = 4 // version 1 has no exchange key, and none before 4 has providers
 	// oneVoteVersion is the first whose secrets were drawn for one vote. No earlier release can freeze such an entry,
 	// and this one freezes no other. So the end of a vote is the end of all that its secrets have served.
 	oneVoteVersion = 3
@@ -34,6 +34,7 @@ type entry struct {
 	Name      string          `json:"name"`
 	Parent    string          `json:"parent,omitempty"`
 	Operator  string          `json:"operator,omitempty"`
+	Providers []string        `json:"providers,omitempty"`
 	Replicas  []entryReplica  `json:"replicas,omitempty"`
 	Doors     []entryReplica  `json:"doors,omitempty"`
 	Officials []sig.PublicKey `json:"officials,omitempty"`
@@ -53,7 +54,7 @@ type entryReplica struct {
 func encodeEntry(o federation.DraftOffice) ([]byte, error) {
 	e := entry{
 		Version: entryVersion, ID: o.ID, Name: o.Name, Parent: o.Parent, Officials: o.Officials, Exchange: o.Exchange,
-		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Operator: o.Operator,
+		Voters: o.RollSize, Reserve: o.Reserve, RollRoot: o.RollRoot, Register: o.Register, Gateway: o.Gateway, Operator: o.Operator, Providers: o.Providers,
 	}
 	for _, replica := range o.Replicas {
 		e.Replicas = append(e.Replicas, entryReplica(replica))
@@ -90,7 +91,7 @@ func parseEntry(file []byte) (federation.DraftOffice, error) {
 	}
 	o := federation.DraftOffice{
 		ID: e.ID, Name: e.Name, Parent: e.Parent, Officials: e.Officials, Exchange: e.Exchange,
-		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Register: e.Register, Gateway: e.Gateway, Operator: e.Operator,
+		RollSize: e.Voters, Reserve: e.Reserve, RollRoot: e.RollRoot, Register: e.Register, Gateway: e.Gateway, Operator: e.Operator, Providers: e.Providers,
 	}
 	for _, replica := range e.Replicas {
 		o.Replicas = append(o.Replicas, federation.Replica(replica))
@@ -176,7 +177,10 @@ func CheckEntry(m *federation.Manifest, sent federation.DraftOffice, rolls ...*f
 		frozen.Name, frozen.RollSize, frozen.Reserve, frozen.RollRoot = own.Name, own.Voters, sent.Reserve, sent.RollRoot
 		frozen.Paper, frozen.Register = sent.Paper, sent.Register
 	}
-	frozen.Operator = sent.Operator // which no manifest holds
+	frozen.Operator, frozen.Providers = sent.Operator, sent.Providers
+	if m.Version >= federation.SteadyVersion && o.ID == sent.ID {
+		frozen.Operator = o.Operator
+	}
 	if frozen.Parent = ""; o.Parent >= 0 {
 		frozen.Parent = m.Offices[o.Parent].ID
 	}

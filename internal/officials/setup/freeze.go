@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,8 +28,6 @@ type Assembly struct {
 	*federation.Manifest
 	rolls map[merkle.Hash]string // whose each is, before any were joined
 
-	// Operators says who runs each office, which no manifest holds.
-	Operators federation.Operators
 	// OnlinePercent is the share of a roll that the plan expects to vote online.
 	OnlinePercent float64
 	// WithoutOrders has the offices of the replaced manifest whose cancellations some new roll does not keep.
@@ -74,21 +73,8 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	}
 	a.WithoutOrders = papers.Correction.goesWithout(rolls.follows())
 	p.papers = papers
-	if a.Manifest, err = p.freeze(offices, rolls, organiser); a.Manifest != nil {
-		a.Operators = operatorsIn(a.Manifest, offices)
-	}
+	a.Manifest, err = p.freeze(offices, rolls, organiser)
 	return a, err
-}
-
-func operatorsIn(m *federation.Manifest, entries []federation.DraftOffice) (operators federation.Operators) {
-	byID := map[string]string{}
-	for _, entry := range entries {
-		byID[entry.ID] = entry.Operator
-	}
-	for i := range m.Offices {
-		operators = append(operators, byID[m.Offices[i].ID])
-	}
-	return operators
 }
 
 func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organiser sig.PrivateKey) (*federation.Manifest, error) {
@@ -131,7 +117,7 @@ func (p *plan) freeze(offices []federation.DraftOffice, rolls handedRolls, organ
 	if err := checkQuestionsDiffer(m); err != nil {
 		return nil, err
 	}
-	return m, p.SmallRolls.check(m)
+	return m, errors.Join(p.SmallRolls.check(m), checkApart(m, offices, p.Page))
 }
 
 // CheckFingerprint returns an error unless a person typed the manifest's

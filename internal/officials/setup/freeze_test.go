@@ -217,7 +217,7 @@ func TestFaultyEntriesAreRefused(t *testing.T) {
 	for want, text := range map[string]string{
 		"not an office's entry": string(must.Get(os.ReadFile(c.files["M1"].Secrets[0]))),
 		"a file of its own":     sound + sound,
-		"version 4":             strings.Replace(sound, `"version": 3`, `"version": 4`, 1),
+		"version 5":             strings.Replace(sound, `"version": 4`, `"version": 5`, 1),
 		"the same address":      strings.Replace(sound, "office1.", "office0.", 1),
 		"M0 has two entries":    strings.Replace(sound, `"M1"`, `"M0"`, 1),
 	} {

@@ -19,6 +19,7 @@ type Office struct {
 	Parent    string   // empty at the top
 	Addresses []string // one for each replica; none for a place that a neighbour is to count
 	Operator  string   // who runs its machines, if not the office itself
+	Providers []string // whose machines those are, if not the operator's
 
 	TakesVotes bool
 	Roll       *federation.Roll // for its first vote, unless it hands that in by itself; implies TakesVotes
@@ -129,6 +130,11 @@ func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.S
 
 func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
 	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: federation.FoldOperator(o.Operator), Officials: o.Officials}
+	for _, provider := range o.Providers {
+		if provider = federation.FoldOperator(provider); provider != draft.Operator && !slices.Contains(draft.Providers, provider) {
+			draft.Providers = append(draft.Providers, provider)
+		}
+	}
 	if o.Roll != nil {
 		setRoll(&draft, o.Roll)
 	}

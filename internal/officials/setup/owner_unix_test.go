@@ -19,7 +19,7 @@ func TestAServiceCanReadTheKeyThatRootHasRequestedForIt(t *testing.T) {
 	if err := os.Chown(d.Path, service, service); err != nil {
 		t.Skip("only root can act in another user's folder:", err)
 	}
-	a := must.Get(d.RequestAmendment("", time.Now()))
+	a := must.Get(d.RequestAmendment("", "", time.Now()))
 	path := filepath.Join(d.Path, amendedKeyName(a.Key))
 	var key syscall.Stat_t
 	must.Do(syscall.Stat(path, &key))

@@ -1,7 +1,9 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"referendum/federation"
@@ -37,4 +39,32 @@ func CheckVotingPage(m *federation.Manifest, typed string) error {
 		return fmt.Errorf("the manifest names the voting page %s, and not %s. The letters would send voters with their codes to the wrong place", page, typed)
 	}
 	return nil
+}
+
+// SecondPage returns the address at which the letters have voters check their choices: the manifest's, or else one that officials have typed.
+// It is empty if that is the voting page itself.
+func SecondPage(m *federation.Manifest, page, typed string) (string, error) {
+	if m.SecondPage != "" && typed != "" && typed != m.SecondPage {
+		return "", fmt.Errorf("the manifest names the second page %s, and not %s", m.SecondPage, typed)
+	}
+	second := cmp.Or(m.SecondPage, typed)
+	return second, checkSecondPage(m, page, second)
+}
+
+// checkSecondPage refuses to have a vote checked at the host that has served the page on which it was cast.
+func checkSecondPage(m *federation.Manifest, page, second string) error {
+	if second != "" && hostOf(second) != hostOf(page) {
+		return nil
+	}
+	return refuse(m, federation.NoSecondPage, "Have another operator serve a copy of the page, and give its address as second_page in the plan, or else to `letters print --second-page`",
+		fmt.Sprintf("voters would check their choices at %s, which also serves the voting page", hostOf(page)))
+}
+
+// hostOf is empty for a malformed address, which others refuse.
+func hostOf(page string) string {
+	address, err := url.Parse(page)
+	if err != nil {
+		return ""
+	}
+	return strings.TrimPrefix(federation.FoldHost(address.Hostname()), "www.")
 }

@@ -1,69 +1,39 @@
 package setup
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"referendum/federation"
-	"referendum/internal/base/durable"
 	"referendum/sig"
 )
 
 // A succession holds for one manifest, and an office's entry still names the old key. So each command that
 // learns of one adds that key to a record in its folder, and no later manifest is frozen or set up there with it.
-const (
-	replacedName   = "officials.served"
-	replacedHeader = "referendum replaced officials v1"
-)
+var replacedOfficials = folderRecord{name: "officials.served", header: "referendum replaced officials v1", of: "replaced officials"}
 
 // officialOf is what follows the hash of a manifest in a line of the record.
 func officialOf(id string, key sig.PublicKey) string {
 	return fmt.Sprintf("%s %x", federation.FoldID(id), key[:])
 }
 
-// readReplacedOfficials returns the lines of a record, with its header. It takes one that does not exist for an empty one.
-func readReplacedOfficials(folder string) ([]string, error) {
-	lines, err := ParseFile(filepath.Join(folder, replacedName), maxServedBytes, func(file []byte) ([]string, error) {
-		lines := strings.Split(strings.TrimSpace(string(file)), "\n")
-		if lines[0] != replacedHeader {
-			return nil, errors.New("this is not a record of replaced officials")
-		}
-		return lines, nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return []string{replacedHeader}, nil
-	}
-	return lines, err
-}
-
 // NoteReplaced adds the keys that some boards have replaced to a folder's record, if that can be written.
 func NoteReplaced(m *federation.Manifest, folder string, boards ...federation.LoggedBoard) error {
-	lines, err := readReplacedOfficials(folder)
-	if err != nil || len(boards) == 0 {
-		return err
-	}
+	var lines []string
 	for _, board := range boards {
 		for _, s := range board.Successions {
-			if line := fmt.Sprintf("%x %s", m.Hash, officialOf(m.Offices[board.Office].ID, s.Old)); !slices.Contains(lines, line) {
-				lines = append(lines, line)
-			}
+			lines = append(lines, fmt.Sprintf("%x %s", m.Hash, officialOf(m.Offices[board.Office].ID, s.Old)))
 		}
 	}
-	if err := durable.Replace(filepath.Join(folder, replacedName), durable.Public, []byte(strings.Join(lines, "\n")+"\n")); !unwritable(err) {
-		return err
-	}
-	return nil
+	return replacedOfficials.add(folder, lines)
 }
 
 // CheckNoneReplaced refuses a new manifest that names an official whom the record in one of some folders has as replaced.
 func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 	replaced := map[string]bool{}
 	for _, folder := range folders {
-		lines, err := readReplacedOfficials(folder)
+		lines, err := replacedOfficials.read(folder)
 		if err != nil {
 			return err
 		}
@@ -85,15 +55,10 @@ func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 	return listFaults(faults)
 }
 
-// CheckLockers refuses to have an office's backup locked for a key that the record in a folder has as replaced.
-func CheckLockers(m *federation.Manifest, office int, keys []sig.PublicKey, folder string) error {
-	return checkNotReplaced(m.Offices[m.OrderSigners(office)].ID, keys, folder)
-}
-
 // checkNotReplaced refuses a key that the record in one of some folders has as that of an office's replaced official.
 func checkNotReplaced(id string, keys []sig.PublicKey, folders ...string) error {
 	for _, folder := range folders {
-		lines, err := readReplacedOfficials(folder)
+		lines, err := replacedOfficials.read(folder)
 		if err != nil {
 			return err
 		}

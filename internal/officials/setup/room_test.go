@@ -5,8 +5,10 @@ import (
 	"testing"
 )
 
+const secondPage = "second_page = 'https://check.example.net/'\n"
+
 func TestThePagesAddressGivesEveryTownAWaitingRoom(t *testing.T) {
-	m, err := classedCeremony(t).freeze(t, strings.ReplaceAll(classedPlan, "paper_floor = 7", `page = "https://vote.example.org/2031/"`))
+	m, err := classedCeremony(t).freeze(t, strings.ReplaceAll(classedPlan, "paper_floor = 7", secondPage+`page = "https://vote.example.org/2031/"`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,7 +22,7 @@ func TestThePagesAddressGivesEveryTownAWaitingRoom(t *testing.T) {
 // Nobody sees a voter who awaits her turn, so she must be able to leave the room in good time without trusting anyone.
 func TestAPlanWithAShortLastCallHasNoWaitingRoom(t *testing.T) {
 	for lastCall, want := range map[string]bool{"8s": false, "3m59s": false, "4m": true} {
-		plan := strings.NewReplacer("paper_floor = 7", `page = "https://vote.example.org/"`, "[mixing]", "[mixing]\nlast_call = \""+lastCall+`"`).Replace(classedPlan)
+		plan := strings.NewReplacer("paper_floor = 7", secondPage+`page = "https://vote.example.org/"`, "[mixing]", "[mixing]\nlast_call = \""+lastCall+`"`).Replace(classedPlan)
 		m, err := classedCeremony(t).freeze(t, plan)
 		if err != nil {
 			t.Fatal(err)

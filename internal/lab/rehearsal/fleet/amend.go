@@ -67,7 +67,7 @@ func (f *Fleet) amend(ctx context.Context, r *replica, address string) error {
 	if err != nil {
 		return err
 	}
-	amendment, err := dir.RequestAmendment(address, time.Now())
+	amendment, err := dir.RequestAmendment(address, "", time.Now())
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ func (p *Plan) Manifest(roots Roots, start time.Time) (*federation.Manifest, err
 		Patience: scenario.Duration(s.Mixing.Patience), LastCall: scenario.Duration(s.Mixing.LastCall),
 		Overtime: scenario.Duration(s.Mixing.Overtime),
 	}}
+	draft.Waivers = federation.SharedHosts // its few machines each play many offices
 	for office, row := range s.Offices {
 		root := roots.Rolls[row.ID]
 		if root.Size != row.Electorate {
