@@ -174,6 +174,8 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 		c.next.tell(m)
 	case Assure:
 		c.assured = c.assured || m.Doubt == c.doubt
+	case Enquiry:
+		k.testify(c, from, m)
 	case Fetch:
 		others := slices.DeleteFunc(c.next.fetchers, func(f fetcher) bool { return f.id == from })
 		limit := fetchBytes
@@ -198,7 +200,7 @@ func (k *Keeper) Receive(from federation.ReplicaID, message any) error {
 func (k *Keeper) subjectOf(from federation.ReplicaID, message any) int {
 	isPeer := from.Office == k.id.Office
 	switch m := message.(type) {
-	case Ask, Tell, Assure:
+	case Ask, Tell, Assure, Enquiry:
 		return from.Office
 	case PassedOn:
 		if isPeer && k.manifest.HasReplica(m.From) {
@@ -371,6 +373,14 @@ func (k *Keeper) answer(c *officeCopy, b *batch) {
 	}
 	for _, f := range b.fetchers {
 		k.host.Send(f.id, kindFor(f.piece.size() > smallBytes), Fetched{c.office, f.piece, k.queued}.Encode())
+	}
+}
+
+// testify waits for no write that is under way, since nothing can have counted by that one yet.
+func (k *Keeper) testify(c *officeCopy, to federation.ReplicaID, e Enquiry) {
+	if c.durable {
+		t := keeping.Testimony{Keeper: slices.Index(k.manifest.KeeperReplicas(c.office), k.id), Incarnation: e.Incarnation, Memory: c.memory}
+		k.host.Send(to, host.KindKeeper, Testified{e.Replica, keeping.SignTestimony(k.signer, c.office, t)}.Encode())
 	}
 }
 

@@ -368,6 +368,7 @@ func FuzzMessage(f *testing.F) {
 	for _, m := range []interface{ Encode() []byte }{
 		keeper.Ask{}, tell, keeper.PassedOn{Tell: tell}, keeper.Fetched{Piece: tell.Piece},
 		keeper.Fetch{Landmarks: keeper.Landmarks{l.end()}}, keeper.Answer{Report: new(keeping.Report)},
+		keeper.Enquiry{}, keeper.Testified{},
 	} {
 		f.Add(m.Encode())
 	}

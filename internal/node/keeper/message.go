@@ -18,16 +18,18 @@ const Version = 5
 
 // The kinds of message, each of which is the second byte.
 const (
-	kindAsk      = 1
-	kindTell     = 2
-	kindAnswer   = 3
-	kindFence    = 4 // a Tell of a claim that is a fence
-	kindFetch    = 5
-	kindFetched  = 6
-	kindPassedOn = 7
-	kindPoll     = 8
-	kindPolled   = 9
-	kindAssure   = 10
+	kindAsk       = 1
+	kindTell      = 2
+	kindAnswer    = 3
+	kindFence     = 4 // a Tell of a claim that is a fence
+	kindFetch     = 5
+	kindFetched   = 6
+	kindPassedOn  = 7
+	kindPoll      = 8
+	kindPolled    = 9
+	kindAssure    = 10
+	kindEnquiry   = 11
+	kindTestified = 12
 )
 
 // smallBytes is the size of the largest piece that travels among the urgent messages.
@@ -158,6 +160,29 @@ type Assure struct{ Doubt uint64 }
 // Encode returns the message.
 func (a Assure) Encode() []byte { return wire.AppendU64([]byte{Version, kindAssure}, a.Doubt) }
 
+// An Enquiry asks keepers for their [keeping.Testimony]. A replica that cannot reach them sends it to its peers, which pass it on.
+type Enquiry struct {
+	Replica     int          // the number of the one that asks
+	Incarnation uint64       // of its process
+	Keepers     smallset.Set // that it has yet to hear
+}
+
+// Encode returns the message.
+func (e Enquiry) Encode() []byte {
+	return wire.AppendU32(wire.AppendU64(wire.AppendU8([]byte{Version, kindEnquiry}, e.Replica), e.Incarnation), int(e.Keepers))
+}
+
+// A Testified answers an Enquiry, and goes back the way that it came.
+type Testified struct {
+	Replica int // as in the Enquiry
+	keeping.Testimony
+}
+
+// Encode returns the message.
+func (t Testified) Encode() []byte {
+	return t.Append(wire.AppendU8([]byte{Version, kindTestified}, t.Replica))
+}
+
 // A Fetch asks a keeper for the entries of an office that a chain lacks.
 type Fetch struct {
 	Office    int
@@ -210,7 +235,7 @@ type Polled struct {
 // Encode returns the message.
 func (p Polled) Encode() []byte { return wire.AppendBool(p.begin(kindPolled), p.IsLast) }
 
-// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Assure], [Fetch], [Fetched], [Poll] or [Polled], which shares its entries with body.
+// Decode returns an [Ask], [Tell], [PassedOn], [Answer], [Assure], [Enquiry], [Testified], [Fetch], [Fetched], [Poll] or [Polled], which shares its entries with body.
 func Decode(body []byte) (message any, err error) {
 	in := wire.NewReader(body)
 	in.Version(Version)
@@ -225,6 +250,10 @@ func Decode(body []byte) (message any, err error) {
 		message = readAnswer(in)
 	case kindAssure:
 		message = Assure{in.U64()}
+	case kindEnquiry:
+		message = Enquiry{Replica: in.U8(), Incarnation: in.U64(), Keepers: smallset.Set(in.U32())}
+	case kindTestified:
+		message = Testified{in.U8(), keeping.ReadTestimony(in)}
 	case kindFetch:
 		message = Fetch{Office: in.U32(), Landmarks: readLandmarks(in), Limit: in.U32()}
 	case kindFetched:

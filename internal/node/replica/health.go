@@ -73,7 +73,7 @@ func (r *Replica) waitsFor() string {
 	case !r.isSure(r.id.Replica):
 		return "waiting for the office to elect a leader, since a replica was missing when this one started"
 	default:
-		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.readyGoal.Index, r.panel.horizon.Floor.Index))
+		return fmt.Sprintf("applying its log: at entry %d of %d, as far as a leader confirms it", r.applied, max(r.applied, r.catchUpGoal().Index))
 	}
 	return ""
 }
