@@ -180,7 +180,7 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Yes, by reading: as strict for the new rule |
 | Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Yes, by reading: as strict for the new rule |
 | `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Yes, by reading: as strict for the new rule |
-| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Yes: **weaker**. That readiness protected receipts, and [their loss of service](bugs/liar-hid-entries-from-a-restored-replica.md) is open |
+| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Yes: **weaker**. That readiness protected receipts. The test [is now as in 0.11.0 again](bugs/follower-without-uplink-cost-the-spare.md), which is not yet checked |
 | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt` | It signed its old proofs with this release's votes, [as a liar would](bugs/liar-wrote-a-mandate-of-an-earlier-release.md) | The same cases with votes of 0.11.0, and each refused with one later vote | Yes, by reading: as strict for the new rule |
 | About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Yes: justified. `leaveOutAll` checks the error of the last order only. Waivers are now dropped for the whole order |
 | The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Yes, by reading: as strict for the new rule |

@@ -72,6 +72,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
 - [A town that was counting could be recorded as failed](counting-town-recorded-as-failed.md)
 - [A door that was cut off gave tickets that no seal showed](cut-off-door-hid-its-voters.md)
+- [A follower that restarted without its uplink gave no receipts](follower-without-uplink-cost-the-spare.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)

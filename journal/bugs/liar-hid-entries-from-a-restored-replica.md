@@ -26,4 +26,4 @@ The first version spared every replica that had needed a reading. Three of 3,750
 
 **A cost that a check found.** If the towns are switched off after the certificate, and their district's replicas are then restarted one by one, none can confirm its log. `results` says that the outcome is not known until the towns run again, where 0.11.0 showed it (`keepers-rolling-restart-hides-the-certificate`). That is the wait which this fix asks for, so it is kept, and the changelog names it.
 
-**A second cost.** Two checks found that a town stalls if a follower restarts without its uplink and the other follower then dies (`keepers-restart-without-uplink-costs-the-spare`). Entries still count, but that follower signs no receipt and seconds no close, and the leader says `ok`. 0.11.0 gave receipts there. The fix is kept, since a wait is better than an old answer. To sign what has counted needs no cross-check, so the next step is to hold back only a replica's answers about what is the latest. It has no marked test, since such a test passed before this fix.
+**A second cost.** Two checks found that a town stalls if a follower restarts without its uplink and the other follower then dies (`keepers-restart-without-uplink-costs-the-spare`). Entries still count, but that follower signs no receipt and seconds no close, and the leader says `ok`. 0.11.0 gave receipts there. The fix is kept, since a wait is better than an old answer. To sign what has counted needs no cross-check, so the next step is to hold back only a replica's answers about what is the latest. It had no marked test, since such a test passed before this fix. [It has since been ended](follower-without-uplink-cost-the-spare.md).
