@@ -234,3 +234,21 @@ Replica 2, K1 and K2 get the same messages in both. So the honest office must wa
 
 **Keepers that an order gave up come back.** If no waiver lets a certificate do without weighty reports, `TestLiarForksNothingWithKeepersThatAnOrderHasGivenUp` passes. That takes one line of `Panel.certifiesBy`. But no order can then take an office below a majority of its keepers, or to one of two, and 31 of the 59 tests with "Order" in their names fail.
 The other way keeps orders. The fork needs an acknowledgement that the liar has kept from before the restore. So a certificate that rests on a waiver would take only acknowledgements that name their signers' running processes, and a start would refuse a log that lacks a peer's certified entry. That changes what every acknowledgement signs, and was not built.
+
+## A model with a liar
+
+`go test ./internal/node/replica -run TestModel -model` now also searches every state of an office whose leader lies, in `model_liar_test.go`. One follower is restored any number of times, and an order names one keeper. The real `CheckCertificate`, `Suffices` and `MeetsEveryCertificate` judge what the liar can prove. The model has two terms, one entry and its rival, and no lists. Its keepers' disks are sound.
+
+| Keepers | States in each search | Without an order | With an order for the parent, or for another keeper |
+| --- | --- | --- | --- |
+| 1 | 2,210 | No loss | None is possible |
+| 2 | 12,130 | No loss | **A loss in five steps** |
+| 3 | 68,648 | No loss | No loss |
+| 4 | 232,443 | No loss | No loss |
+| 6 | 1,347,364 | No loss | No loss |
+
+It finds a loss at every size if light certificates need no reports, or if a restored follower skips its cross-check. With three or more keepers it also finds one if a waiver gives up every keeper.
+
+The loss with two keepers is the open case of keepers that an order gave up, by a way that no storm had found. The follower votes for the liar in a later term, and only B hears of that claim. It is restored, an order gives B up, and an entry counts at A with all three replicas. The liar then shows the later term's mandate, which has that old vote and B's report.
+**So the fix that was proposed above would not be enough.** Every acknowledgement of that entry is from a running process, and no peer had a certified entry at the restore. The stale signature is a vote, in a mandate that must stay valid in the stored log.
+To demand A's report in such a mandate lets one liar stop the office for good, by [splitting the two keepers](#two-keepers). What is left is to let an order count only in a term beyond any that can have been voted in, which would put an election into every order. That was not built.

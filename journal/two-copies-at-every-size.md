@@ -57,7 +57,7 @@ The mark is a byte in the mandate, so no entry can follow the loss without it. T
 ## Seeds
 
 Seeds 730,001 to 735,000 were new. Each of `TestStormWithTheRestoreOfAnOperator`, `TestStormWithALiarUnderAnOrder` and `TestStormWithALiarBesideOldDisks` played those 5,000, and none lost or forked an entry. That was before the three fixes above.
-With the old rules put back, the first and the last fail at their default seeds. The model forgets two of six keepers at every step, and finds no loss in 1.8 million states without restores of the office, nor with them. It has no liars.
+With the old rules put back, the first and the last fail at their default seeds. The model forgets two of six keepers at every step, and finds no loss in 1.8 million states without restores of the office, nor with them. It has no liars, which [a second model](liar-beside-an-old-disk.md#a-model-with-a-liar) has.
 
 The same three storms later played seeds 940,001 to 945,000, with the check that a replica is ready only with every entry that had counted at its start. None lost or forked an entry.
 Three of the first 3,750 seeds of `TestStormWithALiarBesideOldDisks` [failed that check](bugs/liar-hid-entries-from-a-restored-replica.md), and after the fix all 5,000 passed. The other two storms played 3,750 seeds before that fix and 1,250 after it, and passed all.
@@ -91,4 +91,5 @@ Six scripts of earlier bugs passed on 0.11.0, and stopped at a wait of this rule
 Two runs failed on the way.
 
 - The last script first gave its order before the voters came, and lost the 25 ballots that only the other keeper had. So does 0.11.0 with that script. A keeper that is left out gets entries up to 10 s late, and the script waits 8 s. The order now comes after the 3 s at which 0.11.0 went on by itself.
-- One run of `left-out-keeper-undoes-later-ballots` did not set up: the order for the second keeper was refused as one for the last. The rebuilt log must have had the list that leaves out the other two, although those were cut off when it was written. We guess that the dead processes' sockets delivered it once the cut was mended, and did not trace it.
+- One run of `left-out-keeper-undoes-later-ballots` did not set up: the order for the second keeper was refused as one for the last. The rebuilt log must have had the list that leaves out the other two, although those were cut off when it was written. That was traced later: the kernel goes on sending what a killed process has written, so the dead leader's sockets deliver it once the script mends the cut. With all of the town dead, those keepers' copies grew from entry 4 or 5 to as far as the last. In four runs that waited 12 to 20 s after the mend, the order was refused in just the two in which a copy had reached the town's last entry.
+  The refusal is right by that log, which lists no other keeper to write to. It is the stall that [keepers which fail in turn](bugs/returned-witness-office.md) cause.

@@ -19,4 +19,11 @@
 **Tests.** `TestFollowerThatRestartsWithoutAnUplinkIsReadyByItsLeadersKeepers` fails without the fix, and so does `TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink`, which is again as in 0.11.0.
 `TestLiarCannotSpeakForTheKeepers` and `TestRestoredReplicaWithoutAnUplinkHearsOfAHiddenEntryThroughItsPeer` each catch planted bugs.
 
+**What stays.** A district whose replicas restart in turn while all its keepers are off still does not say that its certificate is the latest (`keepers-rolling-restart-hides-the-certificate`). It shows the figures, and `results` exits with 3. No keeper can testify then, and nothing else can stand in:
+
+- In one run, the replicas only restart.
+- In another, a lying leader first saves a second certificate with one follower and the keepers, and that follower's restart is a restore.
+
+Both honest replicas, and so every reader, get the same messages in both. To call the first certificate current in one run is to do so in the other, which is the old answer that the cross-check ends. It could be had if a later certificate needed all of the district's replicas, and then one dead replica would stop a recount.
+
 **Cost.** None while keepers answer within 0.25 s of a start. After that, each keeper that is still unheard gets one more message a second from each peer, and signs one answer to it. Keepers of 0.11.0 give no testimony, so such a follower waits until enough of them are upgraded.

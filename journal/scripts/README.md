@@ -16,4 +16,4 @@ Models that had not written the code made these. They are a record, and CI does 
 
 Set `OPEN` to a patched copy of the harness, `SOURCE` to a checkout, and `OLD` to the program of 0.11.0. Then `repro.sh BINARY` exits with 1 if the bug shows, with 0 if it does not, and with 2 if it could not set up. `CONTROL=1` leaves the trigger out.
 
-Two scripts of 0.9.0's bugs no longer set up. `paper/host-can-never-recount` needs a second return that `return` now refuses, since it would show a village's choices. In `leads/left-out-keeper-undoes-later-ballots` the second order is sometimes refused as one for the office's last keeper, which is not traced.
+Two scripts of 0.9.0's bugs no longer set up. `paper/host-can-never-recount` needs a second return that `return` now refuses, since it would show a village's choices. In `leads/left-out-keeper-undoes-later-ballots` the second order is sometimes refused as one for the office's last keeper, rightly: [a killed leader's sockets](../two-copies-at-every-size.md#older-scripts-that-now-need-an-order) can still deliver the list that leaves out the others.

@@ -14,7 +14,7 @@ import (
 
 // This file searches every state of a small model of recovery.go and Raft, in which the package keeping takes each decision.
 // An office of three has two or three keepers, each of which stands for sound offices. Votes and acknowledgements
-// outlive the process that gave them. There are no twins and no liars.
+// outlive the process that gave them. There are no twins, and model_liar_test.go has the liars.
 
 // A modelPanel has the offices that each sound keeper stands for, and those of the office's own operator.
 // These take whatever a sound one does and forget it, as if they were restored each time.
@@ -50,7 +50,7 @@ func (p modelPanel) rule() keeping.Rule {
 	return rule
 }
 
-var model = flag.Bool("model", false, "search the model of the rules, which takes a minute and 1 GB")
+var model = flag.Bool("model", false, "search the model of the rules, which takes some minutes and 1 GB")
 
 const modelRestarts = 2
 
@@ -118,6 +118,7 @@ func TestModel(t *testing.T) {
 		searchModel(t, modelOfThree, search{without: "fences"}, search{without: "wariness"})
 	})
 	t.Run("six keepers", func(t *testing.T) { searchModel(t, modelOfSix) })
+	t.Run("a liar", searchModelsWithALiar)
 }
 
 func searchModel(t *testing.T, panel modelPanel, more ...search) {
@@ -141,25 +142,35 @@ func (s *search) run() (states int, way []string) {
 	follower, keeper := modelReplica{log: log, term: 1, up: true}, modelKeeper{claim: 1, reached: log.end()}
 	first := modelState{r: [3]modelReplica{follower, follower, follower}, w: [3]modelKeeper{keeper, keeper, keeper}, counted: log}
 	first.r[0].leads = true
-	from, queue := map[modelState]modelState{first: first}, []modelState{first}
-	s.visit = func(m modelState) {
+	return shortestWay(first, s.step, func(m modelState) bool { return m.lost })
+}
+
+func (s *search) step(m modelState, visit func(modelState)) {
+	s.visit = visit
+	for i, r := range m.r {
+		s.restart(m, i)
+		switch {
+		case !r.up:
+			s.recoverAt(m, i)
+		case r.leads:
+			s.lead(m, i)
+		case r.votes != 0:
+			s.stand(m, i)
+		}
+		s.follow(m, i)
+	}
+}
+
+// shortestWay searches all states that steps can reach, until it finds a loss.
+func shortestWay[State comparable](first State, step func(_ State, visit func(State)), isLost func(State) bool) (states int, way []string) {
+	from, queue := map[State]State{first: first}, []State{first}
+	visit := func(m State) {
 		if _, seen := from[m]; !seen {
 			from[m], queue = queue[0], append(queue, m)
 		}
 	}
-	for ; len(queue) > 0 && !queue[0].lost; queue = queue[1:] {
-		for i, r := range queue[0].r {
-			s.restart(queue[0], i)
-			switch {
-			case !r.up:
-				s.recoverAt(queue[0], i)
-			case r.leads:
-				s.lead(queue[0], i)
-			case r.votes != 0:
-				s.stand(queue[0], i)
-			}
-			s.follow(queue[0], i)
-		}
+	for ; len(queue) > 0 && !isLost(queue[0]); queue = queue[1:] {
+		step(queue[0], visit)
 	}
 	if len(queue) > 0 {
 		for m := queue[0]; m != first; m = from[m] {
