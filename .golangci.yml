@@ -47,6 +47,8 @@ linters:
       forbid:
         - pattern: ^bulk\.ExposeSecrets$
           msg: it ends constant-time arithmetic for the whole process, so only simulated voters may call it
+        - pattern: ^http\.(DefaultClient|DefaultTransport|ProxyFromEnvironment|Get|Head|Post|PostForm)$
+          msg: it can show a proxy's password, so use transport.Web
     gocognit:
       min-complexity: 30
     nolintlint:

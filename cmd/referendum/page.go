@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/url"
 	"os"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"referendum/internal/base/pause"
 	"referendum/internal/officials/setup"
 	"referendum/internal/server/certificate"
+	"referendum/internal/transport"
 	"referendum/internal/web"
 	"referendum/internal/web/page"
 	"referendum/internal/web/static"
@@ -109,7 +109,7 @@ func comparePage(ctx context.Context, site *page.Site, address *url.URL) error {
 	const patience = 5 * time.Minute // for up to 60 MB
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return site.Compare(ctx, http.DefaultTransport, address)
+	return site.Compare(ctx, transport.Web, address)
 }
 
 // followAmendments has the manifest learn those that come to lie beside it, until ctx ends.

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
@@ -22,12 +23,27 @@ import (
 var proxyParts = regexp.MustCompile(`(?s)^(\w+://)?(?:(.*)@)?(.*)$`)
 
 // ProxyFor returns the proxy that HTTPS_PROXY and NO_PROXY choose for an address, or nil if it is to be dialled directly.
-// The login never meets the parser of addresses, which would take a backslash or # for its end, and leave the password in the path.
 func ProxyFor(address string) (*url.URL, error) {
+	return proxyFor(&url.URL{Scheme: "https", Host: address})
+}
+
+// Web fetches from ordinary web servers, such as the voting page's. Package http's own transport would read the proxy's address by itself.
+var Web http.RoundTripper = &http.Transport{
+	Proxy:       func(r *http.Request) (*url.URL, error) { return proxyFor(r.URL) },
+	DialContext: (&net.Dialer{Timeout: GreetingTimeout}).DialContext, ForceAttemptHTTP2: true,
+	TLSHandshakeTimeout: GreetingTimeout, IdleConnTimeout: 90 * time.Second,
+}
+
+// proxyFor keeps the login from the parser of addresses, which would take a backslash or # for its end, and leave the password in the path.
+func proxyFor(target *url.URL) (*url.URL, error) {
 	config := httpproxy.FromEnvironment()
-	parts := proxyParts.FindStringSubmatch(config.HTTPSProxy)
-	config.HTTPSProxy = parts[1] + parts[3]
-	via, err := config.ProxyFunc()(&url.URL{Scheme: "https", Host: address})
+	setting := &config.HTTPSProxy
+	if target.Scheme == "http" {
+		setting = &config.HTTPProxy
+	}
+	parts := proxyParts.FindStringSubmatch(*setting)
+	*setting = parts[1] + parts[3]
+	via, err := config.ProxyFunc()(target)
 	if login := parts[2]; via != nil && login != "" {
 		name, password, _ := strings.Cut(login, ":")
 		via.User = url.UserPassword(unescaped(name), unescaped(password))

@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `transport.TestAProxysLoginIsUsedAsTypedAndNeverShown`.
+
+## Two callers passed the fix by
+
+A model that had not written the fix found that the look at the waiting room and `page --check` still used package http's own transport. With `P@ssw0rd#1`, part of the password went to the name server and into a message. With a Windows login, neither reached its server. Both now use `transport.Web`, and the linter forbids the default client everywhere. `native.TestTheRoomIsReachedThroughAProxyWithAnyLogin` shows it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"referendum/federation"
+	"referendum/internal/transport"
 	"referendum/voter"
 )
 
@@ -26,7 +27,7 @@ func Room(ctx context.Context, m *federation.Manifest) *voter.Room {
 	if addresses = slices.Compact(addresses); len(addresses) != 1 || addresses[0] == "" {
 		return nil
 	}
-	room := &voter.Room{Fetch: RoomAt(http.DefaultClient, addresses[0])}
+	room := &voter.Room{Fetch: RoomAt(&http.Client{Transport: transport.Web}, addresses[0])}
 	go room.Look(ctx)
 	return room
 }
