@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -133,11 +134,11 @@ func run(ctx context.Context, args []string) int {
 		err = checkNoneRepeated(command)
 	}
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "referendum: %v\nRun it with --help to see what it takes.\n", err)
+		fmt.Fprintf(os.Stderr, "referendum: %v\nRun it with --help to see what it takes.\n", withoutCodes(err))
 		return exitUsage
 	}
 	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "referendum:", strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
+		fmt.Fprintln(os.Stderr, "referendum:", strings.ReplaceAll(withoutCodes(err), context.Canceled.Error(), "interrupted"))
 		return exitCode(err)
 	}
 	if lost := stdout.err.Load(); lost != nil {
@@ -146,6 +147,12 @@ func run(ctx context.Context, args []string) int {
 	}
 	return 0
 }
+
+// codeGroups matches the secret part of a letter's code or a check code as they are printed, mistyped or not.
+var codeGroups = regexp.MustCompile(`(?i)\b[0-9A-Z]{4}(-[0-9A-Z]{3,5}){5,}\b`)
+
+// withoutCodes keeps a code that was typed in the wrong place out of standard error, which often ends up in a log.
+func withoutCodes(err error) string { return codeGroups.ReplaceAllString(err.Error(), "[a code]") }
 
 // checkNoneRepeated refuses a second value for a flag that takes one. The parser would keep the last in silence.
 func checkNoneRepeated(command *kong.Context) error {
