@@ -11,3 +11,7 @@
 **Cost.** If the district's secrets are gone already, such a town needs `--abandon`.
 
 **Test.** `vault.TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave`.
+
+## The keepers still destroyed theirs
+
+A model that had not written the fix found that only the town and the offices above it refused. The district's keepers went on, and without them the district never became ready to take the recount. Every office that the question concerns now refuses, and the same test has all offices. The cost is that one undelivered return holds up the destruction everywhere.

@@ -104,11 +104,11 @@ func readHoldings(ctx context.Context, archive *audit.Archive, office int, aband
 	})
 }
 
-// checkDelivered refuses while a return that is filed at or beneath the office has yet to reach the district, since it could never count.
+// checkDelivered refuses while any return has yet to reach the district. It could never count without the offices on its way, or without their keepers.
 func (h holdings) checkDelivered(ctx context.Context, referendum int) error {
 	m, district := h.Manifest(), h.districts[referendum]
 	for office := range m.Offices {
-		if !m.Covers(h.office, office) || !m.Offices[office].Holds(referendum) {
+		if !m.Offices[office].Holds(referendum) {
 			continue
 		}
 		book, err := h.Book(ctx, office, referendum, nil)

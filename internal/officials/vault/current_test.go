@@ -82,7 +82,7 @@ func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	n.Offices[top].Change(func() { district.Book = nil })
 	n.File(late)
 	n.Offices[top].Change(func() { district.Book, district.PaperTotal = book, total })
-	for _, office := range []int{town, top} {
+	for office := range m.Offices {
 		c := Copy{server: federation.ReplicaID{Office: office}}
 		if err := CheckCurrent(t.Context(), download(), n.Client(), []Copy{c}, nil); err == nil || !strings.Contains(err.Error(), "has not reached") {
 			t.Errorf("office %d, with a recount that is on its way: %v", office, err)
