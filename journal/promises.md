@@ -264,3 +264,5 @@ A model that had not written the pace found both. It also read three of the repl
 | `setup`'s two tests of the waiting room, and `TestNoLetterNamesAnotherPageThanTheManifest` | They had a voting page without a second one, which is [now refused](bugs/only-a-note-kept-secrets-apart.md) | The same, with a second page | Not yet |
 | `TestManifestFormatIsStable`, `TestFaultyEntriesAreRefused` | Manifest 7 has waivers and operators, and an entry has version 4 | The new fingerprint, and a refusal of version 5 | Not yet |
 | `TestNoMovePutsATownWithItsHoldersOperator` | It was marked | That only a named operator who runs no counterpart passes | Not yet |
+| Tests that give a whole row of the results' CSV | It has the column `losses` | The same, with that column | Not yet |
+| `audit.TestTheAuditOfPaperAndTheResultsFollowAPlainModel` | It had no groups or extensions, and read one form | Its 37 stories as before, 37 more, and every form | Not yet |

@@ -81,6 +81,7 @@ func (b *Book) certify(seal *SignedSeal, wish Certificate) (*Certificate, error)
 		b = b.underOlderRules()
 	}
 	m, canvass, reason, version1 := b.m, b.endedBy(&Certificate{Version: wish.Version, Dropped: wish.Dropped, DroppedIn: wish.DroppedIn}), wish.Reason, wish.Version == 1
+	seal = &SignedSeal{Seal: canvass.Knowing(m, seal.Seal), Hash: seal.Hash}
 	d := canvass.Decide(m, seal.Seal)
 	needless := wish.Outcome == NotNeeded && wish.Version >= droppedVersion && m.IsTieBreak(b.Referendum)
 	if d.Withdrawn {

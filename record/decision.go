@@ -118,6 +118,7 @@ func Decide(m *federation.Manifest, s *Seal) Decision { return Canvass{}.Decide(
 // Decide applies the referendum's rule to a checked seal and the paper ballots together. No count
 // exceeds the rolls, which are below 2⁴⁰, so nothing here overflows.
 func (c Canvass) Decide(m *federation.Manifest, s *Seal) Decision {
+	s = c.Knowing(m, s)
 	p := c.poll(m, s)
 	d := p.decide(supposition{})
 	d.CouldChange, d.GapsCouldChange, d.NotServedCouldChange = p.turns(everybody|noBallot), p.turns(inGaps), p.turns(notServed)

@@ -115,7 +115,9 @@ func (b *Book) bundles(seal *Seal, withContested bool) bundles {
 		}
 		return s.Unopened
 	}
-	u := bundles{poll: b.ended().poll(b.m, seal)}
+	ended := b.ended()
+	seal = ended.Knowing(b.m, seal)
+	u := bundles{poll: ended.poll(b.m, seal)}
 	closed(&u.poll.whole.Paper)
 	for i := range u.poll.areas {
 		closed(&u.poll.areas[i].Paper)

@@ -76,6 +76,25 @@ func (c Canvass) DroppedAt(m *federation.Manifest, s *Seal, office int) (ballots
 	return min(most, c.certificate.Dropped), false
 }
 
+// Unserved returns the figure that every reader gives for those whom a seal's offices did not serve. It leaves out the voided
+// ones, who have since taken paper or been cancelled. Under manifest 5 only the district's certificate tells of those.
+func (c Canvass) Unserved(m *federation.Manifest, s *Seal) (unserved, voided uint64) {
+	if voided = s.Voided; c.certificate != nil && s.Office == m.Referenda[s.Referendum].District {
+		voided += c.gaveWay(m, s, s.Office)
+	}
+	return s.NotServed - voided, voided
+}
+
+// gaveWay counts those whom the seal has as not served, and whom a certificate takes off; see [DroppedMayGiveWay].
+func (c Canvass) gaveWay(m *federation.Manifest, s *Seal, office int) uint64 {
+	listed, exact := s.DroppedAt(m, office)
+	if !exact || c.olderRules {
+		return 0
+	}
+	dropped, _ := c.DroppedAt(m, s, office)
+	return listed - dropped
+}
+
 func (c *Certificate) droppedIn(office int) uint64 {
 	for _, area := range c.DroppedIn {
 		if area.Office == office {

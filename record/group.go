@@ -69,7 +69,7 @@ func (c Canvass) RestsOnTexts() bool {
 // that calls it not needed lapses once it matters, as after a recount that carries both. It is then not certified.
 func (c Canvass) Given(initiative, counter Decision) Canvass {
 	if c.RestsOnTexts() && TieBreakMatters(initiative, counter) {
-		return Canvass{Sums: c.Sums}
+		return Canvass{Sums: c.Sums, withdrawn: c.withdrawn}
 	}
 	return c
 }

@@ -61,13 +61,41 @@ func (s *Seal) withdrawInGaps(m *federation.Manifest, towns []int) {
 	}
 }
 
-// WithWithdrawn returns a copy of the seal that names those of some withdrawn towns that have failed, as no seal of 0.11.0 does.
-// It is for deciding, and nobody has signed it.
+// WithWithdrawn returns a copy of the seal that names those of some withdrawn towns that have failed, as one does not
+// that was made before their word came, or by 0.11.0. It is for deciding, and nobody has signed it.
 func (s *Seal) WithWithdrawn(m *federation.Manifest, towns []int) *Seal {
 	named := *s
 	named.WithdrawnAt = slices.Clone(s.WithdrawnAt)
 	named.withdrawInGaps(m, towns)
 	return &named
+}
+
+// MayHaveWithdrawn lists the failed towns that the seal does not name as withdrawn.
+func (s *Seal) MayHaveWithdrawn(m *federation.Manifest) (towns []int) {
+	for town := range m.Offices {
+		if o := &m.Offices[town]; o.Municipal() && o.Holds(s.Referendum) && s.lost(m, town) && !slices.Contains(s.WithdrawnAt, town) {
+			towns = append(towns, town)
+		}
+	}
+	return towns
+}
+
+// Knowing returns the seal by which the count is decided. It names the failed towns whose returns say that the vote was withdrawn there.
+func (c Canvass) Knowing(m *federation.Manifest, s *Seal) *Seal {
+	if c.olderRules || c.withdrawn == nil {
+		return s
+	}
+	return s.WithWithdrawn(m, c.withdrawn)
+}
+
+// mostLost bounds the saved ballots that the towns at or beneath an office may have lost, as their officials accepted.
+func (s *Seal) mostLost(m *federation.Manifest, office int) (most uint64) {
+	for _, town := range s.LossAt {
+		if m.Covers(office, town) {
+			most += m.Electorate(town, s.Referendum) + m.Offices[town].Reserve
+		}
+	}
+	return most
 }
 
 // namedAsWithdrawn adds up the electorates of some of the towns in WithdrawnAt.

@@ -85,18 +85,26 @@ type Canvass struct {
 
 	certificate *Certificate // by which they have, if it is known
 	olderRules  bool         // see [Book.underOlderRules]
+	withdrawn   []int        // the offices of the towns whose returns say that the vote was withdrawn there
 }
 
 // Canvass adds the book up.
 func (b *Book) Canvass() Canvass {
 	c := Canvass{Sums: map[int]PaperSum{}, olderRules: b.olderRules}
 	b.sumUnder(b.Office, c.Sums)
+	for _, town := range b.Towns(b.Office) {
+		if r := b.Standing(town); r != nil && r.Withdrawn {
+			c.withdrawn = append(c.withdrawn, town.Office)
+		}
+	}
 	return c
 }
 
 // endedBy is [Book.ended] under the rules of one certificate.
 func (b *Book) endedBy(c *Certificate) Canvass {
-	return Canvass{Sums: b.Canvass().Sums, Certified: true, certificate: c, olderRules: b.olderRules || c.Version < lateOrdersVersion}
+	ended := b.Canvass()
+	ended.Certified, ended.certificate, ended.olderRules = true, c, b.olderRules || c.Version < lateOrdersVersion
+	return ended
 }
 
 // ended is [Book.Canvass] for a count to which nothing more will come.
@@ -151,8 +159,6 @@ type Turnout struct {
 	Missing   uint64 // the other voters of failed offices
 	NotServed uint64 // with the uncounted, and all whom a wait that was cut short can have kept out
 	Dropped   uint64 // the part of NotServed that has cast a ballot, which was dropped below the floor
-	// GaveWay is those whom the seal has as not served, and whom a certificate takes off; see [DroppedMayGiveWay].
-	GaveWay uint64
 	// ShutOut is the part of NotServed that was to vote on paper where the vote was withdrawn.
 	ShutOut uint64
 	// AwaitsFailed says that Awaited has the whole roll of a failed town, since no seal tells who of it is on paper.
@@ -182,10 +188,7 @@ func (c Canvass) Turnout(m *federation.Manifest, s *Seal, office int) Turnout {
 	t.Awaited = c.awaited(m, s, office)
 	awaitedAbsent := min(t.Awaited, unsettled+added)
 	dropped, _ := c.DroppedAt(m, s, office)
-	if listed, exact := s.DroppedAt(m, office); exact && !c.olderRules {
-		t.GaveWay = listed - dropped
-	}
-	notServed := less(t.Online.NotServed, t.Online.Voided+t.GaveWay) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum)
+	notServed := less(t.Online.NotServed, t.Online.Voided+c.gaveWay(m, s, office)) + t.Online.Uncounted + t.Online.mostKeptOut(m, office, s.Referendum) + s.mostLost(m, office)
 	t.NotServed, t.Missing = min(notServed, less(absent, awaitedAbsent)), less(t.Missing, failed.Received)
 	t.Dropped = min(dropped, t.NotServed)
 	if s.Withdrawn > 0 {

@@ -164,7 +164,7 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 	fmt.Fprintf(w, "%s\nManifest %s\n", m.Name, m.Fingerprint())
 	for _, seal := range report.Proven() {
 		if seal.Office == m.Referenda[seal.Referendum].District || m.Offices[seal.Office].ID == c.Office {
-			printRecounted(w, m, seal)
+			printRecounted(w, m, seal, report)
 			printPaper(w, m, seal.Seal, report)
 			printKeptOut(w, seal.Seal, keptOutOf(m, seal, report))
 		}
@@ -188,18 +188,20 @@ func (c *auditCmd) print(w io.Writer, m *federation.Manifest, report *audit.Repo
 	}
 }
 
-func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal) {
+func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal, report *audit.Report) {
 	referendum := &m.Referenda[seal.Referendum]
+	paper, _ := report.Paper(seal.Seal)
+	unserved, voided := paper.Unserved(m, seal.Seal)
 	fmt.Fprintf(w, "\n%s, at %s: %s\n", referendum.ID, m.NameIn(seal.Office, seal.Referendum), referendum.Question)
 	for option, count := range seal.Counts {
 		fmt.Fprintf(w, "  %10d  %s\n", count, referendum.Options[option])
 	}
 	fmt.Fprintf(w, "  %10d  ballots, from %d tokens and an electorate of %d\n", seal.Ballots(), seal.Tokens, seal.Electorate)
 	if record.Choices(m, seal.Referendum) > len(seal.Counts) { // older seals count neither
-		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, seal.NotServed-seal.Voided)
+		fmt.Fprintf(w, "  %10d  gave no answer\n  %10d  asked in time and were not served\n", seal.NoAnswer, unserved)
 	}
-	if seal.Voided > 0 {
-		fmt.Fprintf(w, "  %10d  more were not served, and have since been registered for paper or cancelled\n", seal.Voided)
+	if voided > 0 {
+		fmt.Fprintf(w, "  %10d  more were not served, and have since been registered for paper or cancelled\n", voided)
 	}
 	if m.HasPools() {
 		fmt.Fprintf(w, "  %10d  lodged their ballot; the others shuffled jointly\n", seal.Lodged)
@@ -220,7 +222,7 @@ func printRecounted(w io.Writer, m *federation.Manifest, seal *record.SignedSeal
 		fmt.Fprintf(w, "  %10d  towns were interrupted around the deadline, and how many voters gave up there is not known\n", len(towns))
 	}
 	if len(seal.LossAt) > 0 {
-		fmt.Fprintf(w, "  %10d  towns went on after a loss of data, and may lack ballots that were saved\n", len(seal.LossAt))
+		fmt.Fprintf(w, "  %10d  towns went on after a loss of data, and may lack ballots that were saved: %s\n", len(seal.LossAt), officeIDs(m, seal.LossAt))
 	}
 	if missing := seal.Missing(); missing > 0 {
 		fmt.Fprintf(w, "  %10d  voters are in offices recorded as failed\n", missing)
@@ -286,9 +288,10 @@ func printAuditJSON(w io.Writer, m *federation.Manifest, report *audit.Report) e
 		}
 		paper, _ := report.Paper(seal.Seal)
 		d := paper.DecideWithNotices(m, seal.Seal, report.KeptOut[seal.Referendum], report.Marked(seal.Referendum)...)
+		unserved, voided := paper.Unserved(m, seal.Seal)
 		apart[referendum.ID][m.Offices[seal.Office].ID] = map[string]any{
-			"no_answer": seal.NoAnswer, "not_served": seal.NotServed - seal.Voided, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
-			"voided": seal.Voided, "lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "cut_short_non_voters": seal.NonVoters,
+			"no_answer": seal.NoAnswer, "not_served": unserved, "uncounted": seal.Uncounted, "paper": seal.Paper, "missing": seal.Missing(), "could_change": d.CouldChange,
+			"voided": voided, "lodged": seal.Lodged, "spoilt": seal.Spoilt, "cut_short": seal.CutShort, "cut_short_non_voters": seal.NonVoters,
 			"kept_out": keptOutOf(m, seal, report), "returns": paperJSON(paper.Sums[seal.Office]),
 		}
 		totals[referendum.ID][m.Offices[seal.Office].ID] = counts

@@ -70,5 +70,7 @@ func TestAnAcceptedLossShowsInTheResultsAboveItsTown(t *testing.T) {
 	for _, form := range []string{"", ".record", ".json"} {
 		wantText(t, bodies, top+form, "Officials went on after a loss of data in: "+f.Manifest.NameIn(town, 0))
 	}
-	wantText(t, bodies, top+".json", `"loss_at"`, `"beyond_doubt": false`)
+	wantText(t, bodies, top+".json", `"loss_at"`, `"beyond_doubt": false`, `"could_change": true`)
+	bodies[top+".csv"] = get(resultsOf(n), top+".csv").Body.String()
+	wantText(t, bodies, top+".csv", ",losses,", ",1,0,0\r\n")
 }

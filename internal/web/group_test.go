@@ -35,7 +35,7 @@ func TestTheThreeQuestionsOfAGroupShowOneOutcome(t *testing.T) {
 	wantText(t, bodies, "/cash-b/TOP", "It has a majority, but lost the tie-break")
 	wantText(t, bodies, "/cash-c/M1", "The counter-proposal is preferred, here")
 	wantText(t, bodies, "/cash-b/TOP.all.json", `"adopted": "initiative"`, `"role": "counter_proposal"`)
-	wantText(t, bodies, "/all.csv", ",cash,initiative,0,0,0,0,0,0,false,0,,0,0\r\n")
+	wantText(t, bodies, "/all.csv", ",cash,initiative,0,0,0,0,0,0,false,0,,0,0,0\r\n")
 	wantText(t, bodies, "/all.nist.json", "The initiative is adopted")
 
 	paper := recordtest.PaperCount(f, "M1", 0, 200)

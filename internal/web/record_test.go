@@ -57,7 +57,7 @@ func TestARecordHasAllThatIsToBeCertified(t *testing.T) {
 	wantText(t, bodies, "/federal/O-0-0", "Voting was extended here until", until, "A power cut", "<dt>On paper</dt><dd>260 ")
 	wantText(t, bodies, "/federal/O-0-0.json", `"extended_until": "`+until, `"paper": 260`)
 	wantText(t, bodies, "/federal/TOP", "260 on paper", fmt.Sprintf("<dt>Could not count</dt><dd>%d ", seal.Uncounted))
-	wantText(t, bodies, "/all.csv", fmt.Sprintf(",%d,260,,,%d,%d,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0\r\n", seal.Uncounted, seal.Counts[0], seal.Ballots()))
+	wantText(t, bodies, "/all.csv", fmt.Sprintf(",%d,260,,,%d,%d,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0,0\r\n", seal.Uncounted, seal.Counts[0], seal.Ballots()))
 	n.File(recordtest.Returned(n.Federation, recordtest.PaperCount(n.Federation, "O-0-0", 200, 60, 0))) // without which there is no outcome to sign
 	bodies = crawl(t, resultsOf(n))
 	wantText(t, bodies, "/federal/TOP.record", "We certify", fmt.Sprintf("%x", seal.Hash[:]), "Office O-1-1 (O-1-1)</th><td>400</td>", "flooded",

@@ -111,6 +111,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town that had not reported was filed as having no ballots](empty-row-filed-as-zero.md)
 - [An empty wallet was taken for none](empty-wallet-taken-for-none.md)
 - [A follower stored an entry whose term went backwards](entry-whose-term-goes-back.md)
+- [An error repeated a code that was typed in the wrong place](errors-repeated-a-voters-code.md)
 - [A withdrawn ballot's statement could be copied over a later one](evidence-loses-a-later-statement.md)
 - [The close's oracle excused more than the rules allow](excuses-of-the-close-oracle.md)
 - [Exports broke their standards](exports-broke-their-standards.md)
@@ -193,6 +194,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`roll confirm` took a correction after the opening](late-correction.md)
 - [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
+- [A withdrawal that became known after the total was certified as carried](late-withdrawal-was-certified.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [Where all machines were short, the lead moved from one to the next](lead-bounces-between-full-machines.md)
@@ -237,6 +239,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A desk on a slow uplink never learnt what became of a long list](long-list-on-a-thin-uplink.md)
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [Looks at the waiting room went past the cache](looks-went-past-the-cache.md)
+- [Ballots that were lost by an order were said not to matter](lost-ballots-could-not-change.md)
 - [An outage that swallowed a run's receipts left no trace](lost-receipts-leave-no-trace.md)
 - [A lost town blocked a sound town's correction](lost-town-blocked-a-correction.md)
 - [A leader that lacked only a waiver handed over, which ended the order](lost-waivers-unseated-the-leader.md)

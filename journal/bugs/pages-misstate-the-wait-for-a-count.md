@@ -15,4 +15,17 @@
 
 The same change counts late registrations in "On paper", gives the close of the paper polls in a record, and names a downloaded seal after its question.
 
-**Cost.** A page without a count asks the district for its status, and so does a monitor beneath it after the close. The tests read the pages' text, and none of them uses a browser. The page of a silent town still has no paper figures and no `count` in JSON. The most paper ballots that a failed town can return still includes its spare letters, since nobody can ask it how many it gave out.
+**Cost.** A page without a count asks the district for its status, and so does a monitor beneath it after the close.
+
+## In a browser
+
+Tests of these rows in Chromium, and a random test of every form, found four things left.
+
+| How it showed | Fix |
+| --- | --- |
+| The page of a silent town had no paper figures | It has them from the district's book |
+| Headings still broke inside words on a phone | Long ones stand upright there. A smaller type did not fit the German ones |
+| "Up to 90 paper ballots" from a failed town of 80 | The figure is right, since nobody can ask that town how many spare letters it gave out. The words now say so |
+| Under manifest 5 a certified page said 4 not served, and its own figures, the CSV and both recounts said 5 | `Canvass.Unserved` gives the one figure |
+
+The browser's tests are in `internal/web/truth_browser_test.go`. `audit.TestTheAuditOfPaperAndTheResultsFollowAPlainModel` plays 74 votes with paper, dropped ballots, newcomers, extensions, withdrawals, failures and groups under manifests 5 to 7. It holds the certificate, the audit, the text, the page, the record, JSON, CSV, NIST and eCH-0252 against a plain model, from the offices and from the archive. The second verifier reads the same archives. Its offices are stand-ins that serve signed records, and all its counted ballots are on paper. The bound of the monitor's estimate has only its test of the text.

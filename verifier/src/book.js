@@ -336,6 +336,13 @@ export class Book {
     return Number(this.endedAs.certifies.split("\n").find((line) => line.startsWith(key))?.slice(key.length) ?? 0);
   }
 
+  /** @param {Seal} seal It gives the seal by which the count is decided, which also names the failed towns whose returns say that they withdrew. */
+  knowing(seal) {
+    const said = this.townsOf(this.office).filter((town) => this.endedAs.version >= 4 && this.standing(town)?.withdrawn).map(({ office }) => office);
+    const more = [...new Set(said)].filter((town) => seal.gaps.some((gap) => within(town, gap)) && !seal.withdrawnAt.includes(town));
+    return { ...seal, withdrawnAt: [...seal.withdrawnAt, ...more], withdrawn: seal.withdrawn + sum(more.map(seal.electorate)) };
+  }
+
   /**
    * Gives a copy of the book, which is decided by the rules of one version of a filing.
    * @param {number} version
@@ -358,6 +365,7 @@ export class Book {
     const version = Number(/^referendum certificate v(\d)/.exec(certifies ?? "")?.[1]);
     must(version >= 3 || this.rules.m.version < 6, "the certificate is older than the manifest");
     const book = this.endedUnder(version, certifies);
+    seal = book.knowing(seal);
     const { ground, dropped, leaders } = decide(rule, seal, book, true);
     const matters = (/** @type {Return | undefined} */ made) => made !== undefined && !made.count && !made.host && decides(seal, book, made.town, uncountedIn(made));
     const stated = ground !== "awaits_paper" && ground !== "withdrawn";

@@ -45,6 +45,7 @@ function needs({ n, d, exceed }, whole) {
  * @param {(town: Office) => number | undefined} noticesAt Undefined where the archive has no list of them.
  */
 export function standingOf(rule, seal, book, ended, noticesAt = () => 0) {
+  seal = book.knowing(seal);
   const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
   const counted = offices.map((office) => leftOut(seal, office, book, ended));
   const noticed = offices.map((office) => {
@@ -86,6 +87,7 @@ export function decide(...vote) {
  */
 export function decides(seal, book, town, ballots) {
   const { rule } = book.rules.referendum;
+  seal = book.knowing(seal);
   if (seal.withdrawn > 0 && !standingOf(rule, seal, book, true).mayOpen) return false;
   const offices = [seal.office, ...rule.areas.map(({ office }) => office)];
   const cases = seal.withdrawn > 0 ? ways(rule, groups.neverCounted) : [nobody, ...ways(rule, groups.dropped)];
@@ -167,9 +169,9 @@ export function leftOut(seal, office, book, ended, notices = 0) {
   // Offices that were cut short and do not give their non-voters are taken to be the largest.
   const unweighed = total ? total.cutShort - total.weighed : 0;
   const mostKeptOut = unweighed ? added + sum(townsOf(office).map(seal.electorate).sort((a, b) => b - a).slice(0, unweighed)) : 0;
+  const mostLost = sum(seal.lossAt.filter((town) => within(town, office)).map((town) => seal.electorate(town) + town.reserve));
   const shutOut = seal.withdrawn > 0 ? paper.shutOut - failed.shutOut : 0;
-  const gaveWay = book.droppedMayGiveWay ? less(droppedAt(book.rules.m, seal, office), book.statedDropped(office)) : 0;
-  const notServed = Math.min(total ? total.notServed - total.voided - gaveWay + total.uncounted + total.nonVoters + mostKeptOut + notices : 0, less(absent, Math.min(awaited, unsettled + mostAdded)));
+  const notServed = Math.min(total ? total.notServed - total.voided - gaveWay(seal, office, book) + total.uncounted + total.nonVoters + mostKeptOut + mostLost + notices : 0, less(absent, Math.min(awaited, unsettled + mostAdded)));
   return {
     ...paper,
     counts: paper.counts.map((n, option) => n + (total?.counts[option] ?? 0)),
@@ -221,4 +223,14 @@ function votesIn(rule, office, { who, option, unopenedFor }) {
   const blanks = sum(rule.blanks.map((blank) => counts[blank]));
   const pro = rule.plurality ? Math.max(...rule.sides.map((side) => counts[side])) : counts[rule.proposal];
   return { pro, against: sum(counts) - pro - blanks, blanks: blanks + others, leaders: rule.sides.filter((side) => counts[side] === pro) };
+}
+
+/**
+ * Counts those whom a seal has as not served, and whom a certificate takes off because they have since taken paper or been cancelled.
+ * @param {import("./seal.js").Seal} seal
+ * @param {import("./manifest.js").Office} office
+ * @param {import("./book.js").Book} book
+ */
+export function gaveWay(seal, office, book) {
+  return book.droppedMayGiveWay ? less(droppedAt(book.rules.m, seal, office), book.statedDropped(office)) : 0;
 }

@@ -3,7 +3,7 @@ import { learnBoards } from "./board.js";
 import { amend, readAmendments } from "./amendments.js";
 import { Book } from "./book.js";
 import { strayCut } from "./cuts.js";
-import { decide, droppedAt, standingOf } from "./decision.js";
+import { decide, droppedAt, gaveWay, standingOf } from "./decision.js";
 import { about, Fault, holds, Missing, must } from "./fault.js";
 import { addLateOrders, falseDepartures } from "./late.js";
 import { Filings } from "./filing.js";
@@ -64,7 +64,7 @@ export function recount({ m, root, offices, own }) {
   walk.visit(m.top, []);
   walk.checkMoves();
   walk.noteTest();
-  const totals = walk.parts.filter(({ referendum }) => !referendum.isTest).flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), book: part.falseReturns ? undefined : part.book }] : []));
+  const totals = walk.parts.filter(({ referendum }) => !referendum.isTest).flatMap((part) => (part.seal && proven(part) ? [{ referendum: part.referendum, seal: part.seal, keptOut: keptOut(part), voided: voidedIn(part.referendum, part.seal, part.falseReturns ? undefined : part.book), book: part.falseReturns ? undefined : part.book }] : []));
   /** @type {(referendum: Part["referendum"]) => (town: Part["office"]) => number | undefined} */
   const noticesIn = (referendum) => {
     const notices = new Map(walk.parts.filter((part) => part.referendum === referendum).map((part) => [part.office, part.seal?.uncounted || part.seal?.cutShort ? 0 : part.notices]));
@@ -533,4 +533,15 @@ class Walk {
       this.attempt(part, () => must(!held || held.hash.equals(closing.hash), `it signed two different closings, and ${holder.id} has recorded the other`));
     }
   }
+}
+
+/**
+ * Counts the voters whom a seal has as not served, and who have since taken paper or been cancelled.
+ * @param {import("./manifest.js").Referendum} referendum
+ * @param {import("./seal.js").Seal} seal
+ * @param {import("./book.js").Book} [book]
+ */
+function voidedIn(referendum, seal, book) {
+  const certified = seal.office === referendum.district ? book?.certified?.book : undefined;
+  return seal.voided + (certified ? gaveWay(seal, seal.office, certified) : 0);
 }

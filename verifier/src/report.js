@@ -21,13 +21,13 @@ const lastLines = {
 
 /** @param {Report} report */
 export function asJson({ m, totals, results, groups, findings, changes, blames }) {
-  const rows = totals.map(({ referendum, seal, keptOut }) => ({
+  const rows = totals.map(({ referendum, seal, keptOut, voided }) => ({
     referendum: referendum.id,
     office: seal.office.id,
     counts: Object.fromEntries(referendum.options.map((option, i) => [option, seal.counts[i]])),
     no_answer: seal.noAnswer,
-    not_served: seal.notServed - seal.voided,
-    voided: seal.voided,
+    not_served: seal.notServed - voided,
+    voided,
     paper: seal.paper,
     uncounted: seal.uncounted,
     lodged: seal.lodged,
@@ -86,7 +86,7 @@ function changeLines({ office, referendum, cancelled, extensions, withdrawn, car
  * @param {Report["m"]} m
  * @param {Report["results"][number]} result
  */
-function resultText(m, { referendum, seal, decision, keptOut, book }) {
+function resultText(m, { referendum, seal, decision, keptOut, book, voided }) {
   const row = (/** @type {number} */ n, /** @type {string} */ what) => `${String(n).padStart(12)}  ${what}\n`;
   const paper = book.sum(seal.office);
   const hasPaper = paper.returned > 0 || (m.lodging && (seal.paper > 0 || referendum.paperCloses));
@@ -94,15 +94,15 @@ function resultText(m, { referendum, seal, decision, keptOut, book }) {
     `${referendum.id}, at ${seal.office.id}: ${referendum.question}\n`,
     ...referendum.options.map((option, i) => row(seal.counts[i], option)),
     row(sum(seal.counts), `ballots, from ${seal.tokens} tokens and an electorate of ${seal.electorate(seal.office)}`),
-    m.version >= 3 ? row(seal.noAnswer, "gave no answer") + row(seal.notServed - seal.voided, "asked in time and were not served") : "",
-    seal.voided > 0 ? row(seal.voided, "more were not served, and have since been registered for paper or cancelled") : "",
+    m.version >= 3 ? row(seal.noAnswer, "gave no answer") + row(seal.notServed - voided, "asked in time and were not served") : "",
+    voided > 0 ? row(voided, "more were not served, and have since been registered for paper or cancelled") : "",
     m.lodging ? row(seal.lodged, "lodged their ballot; the others shuffled jointly") : "",
     seal.spoilt > 0 ? row(seal.spoilt, "lodgements were spoilt") : "",
     seal.uncounted > 0 ? row(seal.uncounted, "at most may have been kept out, which is all the non-voters of offices that could not count who was waiting") : "",
     seal.cutShort > 0 ? row(seal.cutShort, "offices stopped waiting while there were signs that voters were being kept out") : "",
     seal.weighed > 0 ? row(seal.nonVoters, `at most may have been kept out, which is all the non-voters in ${seal.weighed} of those offices`) : "",
     seal.interruptedAt.length > 0 ? row(seal.interruptedAt.length, "towns were interrupted around the deadline, and how many voters gave up there is not known") : "",
-    seal.lossAt.length > 0 ? row(seal.lossAt.length, "towns went on after a loss of data, and may lack ballots that were saved") : "",
+    seal.lossAt.length > 0 ? row(seal.lossAt.length, `towns went on after a loss of data, and may lack ballots that were saved: ${seal.lossAt.map(({ id }) => id).join(", ")}`) : "",
     seal.paper > 0 ? row(seal.paper, "vote on paper") : "",
     seal.gaps.length > 0 ? row(sum(seal.gaps.map(seal.electorate)), "voters are in offices recorded as failed") : "",
     paper.returned > 0 ? row(paper.received, `paper ballots were returned by ${paper.returned} of ${paper.towns} towns`) : "",

@@ -19,5 +19,9 @@ for (const name of readdirSync(papers)) {
     assert.deepEqual([statusOf(report), audit.status], [status, status], asText(report));
     const [ours, theirs] = [asJson(report), JSON.parse(audit.stdout)];
     assert.deepEqual([ours.decisions, ours.groups], [theirs.decisions, theirs.groups]);
+    for (const { referendum, office, not_served, voided } of status === 0 ? ours.totals : []) {
+      const apart = theirs.apart[referendum][office];
+      assert.deepEqual([not_served, voided], [apart.not_served, apart.voided]);
+    }
   });
 }

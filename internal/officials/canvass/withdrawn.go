@@ -11,16 +11,12 @@ import (
 	"referendum/record"
 )
 
-// A seal that 0.11.0 has made does not name a withdrawn town that has failed, and no seal ever changes.
-// The logs of the offices above still have that town's report, so the officials' program goes by those.
+// No seal ever changes, so one does not name a failed town whose withdrawal became known only afterwards. Nor does any that 0.11.0
+// has made. The logs of the offices above still have that town's report, so the officials' program goes by those too.
 
 // loggedWithdrawals returns those of some towns' offices whose withdrawal an office above them has logged.
-// It asks nobody in a vote whose seals all name such towns.
 func (c Counter) loggedWithdrawals(ctx context.Context, towns []shelf) map[shelf]bool {
 	m, above := c.Offices.Manifest(), map[shelf][]shelf{}
-	if record.NamesTowns(m) {
-		return nil
-	}
 	for _, town := range towns {
 		for _, s := range pathOf(m, town.referendum, record.Town{Office: town.office}) {
 			if s != town {
@@ -80,18 +76,15 @@ func (c Counter) checkNoneWithdrawn(ctx context.Context, book *record.Book, seal
 	return nil
 }
 
-// checkNotVoid refuses a certificate's outcome if the seal would give none, had it named such towns.
+// checkNotVoid refuses a certificate's outcome if the seal would give none, had it named such towns. That holds even if they have made no return.
 func (c Counter) checkNotVoid(ctx context.Context, book *record.Book, seal *record.Seal, certificate *record.Certificate) error {
 	if certificate.IsWaiver() || certificate.Outcome == record.NotNeeded {
 		return nil
 	}
 	m := c.Offices.Manifest()
 	var unnamed []shelf
-	for office := range m.Offices {
-		o := &m.Offices[office]
-		if _, failed := seal.GapOver(m, office); failed && o.Municipal() && o.Holds(seal.Referendum) && !slices.Contains(seal.WithdrawnAt, office) {
-			unnamed = append(unnamed, shelf{office, seal.Referendum})
-		}
+	for _, town := range seal.MayHaveWithdrawn(m) {
+		unnamed = append(unnamed, shelf{town, seal.Referendum})
 	}
 	logged := c.loggedWithdrawals(ctx, unnamed)
 	var towns []int
@@ -103,6 +96,6 @@ func (c Counter) checkNotVoid(ctx context.Context, book *record.Book, seal *reco
 	if len(towns) == 0 || !book.Decide(seal.WithWithdrawn(m, towns)).Withdrawn {
 		return nil
 	}
-	return fmt.Errorf("%w in %s before that town failed, so it has no outcome. An earlier release has sealed the total, and the results do not show this",
+	return fmt.Errorf("%w in %s, which has failed, so it has no outcome",
 		record.ErrWithdrawn, m.Offices[towns[0]].ID)
 }

@@ -15,6 +15,7 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/officials/canvass"
 	"referendum/internal/server/public/publictest"
+	"referendum/internal/web/results"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -48,9 +49,9 @@ func TestAWithdrawalThatOnlyTheDistrictsLogHasKeepsATownsPaperOut(t *testing.T) 
 
 func TestAWithdrawalThatOnlyTheDistrictsLogHasVoidsAnOutcomeThatItCouldTurn(t *testing.T) {
 	t.Parallel()
-	for roll, isVoid := range map[int]bool{100: true, 40: false} {
-		spec := federationtest.Flat(100, roll)
-		spec.Version = federation.LineageVersion
+	for _, c := range []struct{ version, roll int }{{federation.LineageVersion, 100}, {federation.LineageVersion, 40}, {federation.Version, 100}, {federation.Version, 40}} {
+		spec, roll, isVoid := federationtest.Flat(100, c.roll), c.roll, c.roll == 100
+		spec.Version = c.version
 		f := federationtest.New(spec)
 		n := publictest.Start(t, f)
 		n.RollUp(0, func(office int) record.Filling {
@@ -67,6 +68,10 @@ func TestAWithdrawalThatOnlyTheDistrictsLogHasVoidsAnOutcomeThatItCouldTurn(t *t
 		for _, filed := range []bool{false, true} {
 			if filed {
 				n.File(recordtest.Certified(f, unaware.Certificate))
+			}
+			shown := must.Get(results.NewReader(results.Live(n.Client())).Patient().Read(t.Context(), 0, f.Manifest.Top, results.Alone))
+			if (shown.Outcome.Passed == nil) != (isVoid && !filed) || !slices.Equal(shown.WithdrawnAt, []string{"M1"}) {
+				t.Errorf("with a withdrawn roll of %d and a certificate filed (%v), the results give %+v", roll, filed, shown.Outcome)
 			}
 			if _, err := draft(); errors.Is(err, record.ErrWithdrawn) != isVoid || (err != nil) != isVoid {
 				t.Errorf("with a lead of 70, a withdrawn roll of %d and a certificate filed (%v), certifying gives %v", roll, filed, err)

@@ -97,11 +97,11 @@ func (c *circle) isWithdrawn() bool {
 func (c *circle) result(version int) *resultData {
 	ref := &c.m.Referenda[c.referendum]
 	count, complete := record.PaperCount{Options: make([]uint64, len(ref.Options))}, !c.crossed
-	var online, unopened, dropped uint64
+	var online, unopened, dropped, losses uint64
 	for _, b := range c.boxes {
 		if b.State == results.Sealed { // and not left out by a failure
 			count, online = count.Plus(record.PaperCount{Options: b.Count.Options}), online+b.Count.Tokens
-			dropped += *cmp.Or(b.Count.Dropped, new(uint64))
+			dropped, losses = dropped+*cmp.Or(b.Count.Dropped, new(uint64)), losses+b.Count.Losses
 		}
 		if b.Paper != nil {
 			count, unopened = count.Plus(record.PaperCount(b.Paper.PaperCount)), unopened+b.Paper.Unopened
@@ -109,6 +109,9 @@ func (c *circle) result(version int) *resultData {
 		complete = complete && c.isComplete(b)
 	}
 	r := sortBallots(ref, count, unopened)
+	if losses > 0 {
+		r.Named = append(r.Named, namedCount{"losses", losses})
+	}
 	if dropped > 0 { // so that a box below the floor does not pass for one in which nobody voted
 		r.Named = append(r.Named, namedCount{"dropped", dropped})
 	}

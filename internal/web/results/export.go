@@ -31,7 +31,7 @@ var columns = []string{
 	"no_answer", "not_served", "outcome", "could_change", "uncounted", "paper", "kept_out",
 	"paper_count", "total_count", "total_ballots", "paper_received", "paper_blank", "paper_invalid", "paper_contested", "paper_unopened", "certified",
 	"group", "adopted", "newcomers", "moved_in", "moved_out", "reinstated", "cut_short", "cut_short_non_voters", "beyond_doubt", "dropped", "leads",
-	"interrupted", "voided",
+	"losses", "interrupted", "voided",
 }
 
 // WriteCSV writes a row for each option at each office, so that referenda with
@@ -116,7 +116,7 @@ func (a Area) numbers(q *Referendum, option int) map[string]*uint64 {
 		maps.Copy(all, map[string]*uint64{
 			"count": &c.Options[option], "ballots": &c.Ballots, "tokens": &c.Tokens, "missing": &c.Missing,
 			"no_answer": c.NoAnswer, "not_served": c.NotServed, "dropped": c.Dropped, "uncounted": c.Uncounted, "paper": c.Paper, "cut_short": c.CutShort, "cut_short_non_voters": c.NonVoters,
-			"interrupted": c.Interrupted, "voided": &c.Voided,
+			"losses": &c.Losses, "interrupted": c.Interrupted, "voided": &c.Voided,
 		})
 	}
 	if c := a.Roll; c != nil {

@@ -82,6 +82,7 @@ func (r *Reader) readTotal(ctx context.Context, district key) *Result {
 		result.Seal = r.withDropped(ctx, result.Seal)
 		r.findPaper(ctx, district, result)
 		if r.m.TakesVoters() {
+			r.findLateWithdrawals(ctx, district, result)
 			result.notices = r.notices.of(ctx, district.referendum, result.Seal.Towns(r.m))
 		}
 	}

@@ -46,10 +46,10 @@ func (r *Result) withNotices() record.Decision {
 }
 
 // mayYetChange reports whether the voters who can still leave a notice are enough, with all others who are left out.
-// At a town that was interrupted or may have lost ballots, that is every non-voter for good, since those voters leave no notice.
+// At a town that was interrupted, that is every non-voter for good, since those voters leave no notice.
 func (r *Result) mayYetChange() bool {
 	final := maps.Clone(r.notices.final)
-	for _, town := range slices.Concat(r.Seal.InterruptedTowns(r.m), r.Seal.LossAt) {
+	for _, town := range r.Seal.InterruptedTowns(r.m) {
 		delete(final, town)
 	}
 	return r.canvass.DecideWithNotices(r.m, r.Seal.Seal, final, r.notices.marked...).CouldChange

@@ -157,11 +157,11 @@ func (r *Result) caveat(d record.Decision) string {
 	if len(r.LossAt) > 0 {
 		sentences = append(sentences, r.l.Say("caveat.loss", "names", r.names(r.LossAt)))
 	}
-	if r.Seal.Voided > 0 {
-		sentences = append(sentences, r.l.Say("caveat.voided", "count", r.Seal.Voided))
+	if n := r.Office.Count.Voided; n > 0 {
+		sentences = append(sentences, r.l.Say("caveat.voided", "count", n))
 	}
-	if r.Seal.Withdrawn > 0 && !r.Seal.WithdrawnEverywhere(r.m) {
-		sentences = append(sentences, r.l.Say("caveat.withdrawn", "count", r.Seal.Withdrawn))
+	if n := r.Office.Count.Withdrawn; n > 0 && !r.Seal.WithdrawnEverywhere(r.m) {
+		sentences = append(sentences, r.l.Say("caveat.withdrawn", "count", n))
 	}
 	return strings.Join(sentences, " ")
 }

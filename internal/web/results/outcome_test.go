@@ -43,10 +43,10 @@ func TestAnOutcomeIsToldAsItIs(t *testing.T) {
 	}{
 		"stranded voters": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 29}, "TOP", []string{
 			"Passed (provisional).", "29 voters who asked in time and could not be served. They could have changed the outcome",
-			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0\r\n",
+			"29 voters not served", `"not_served": 29`, `"not_served_could_change": true`, ",0,29,carried,true,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0,0\r\n",
 		}},
 		"too few stranded to matter": {0, 0, cast(22, 12, 0), &record.Tally{Counts: []uint64{0, 0, 0}, NotServed: 9, NoAnswer: 4}, "TOP", []string{
-			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0\r\n",
+			"They could not have changed", "Gave no answer: 4.", "34 ballots", ",4,9,carried,false,0,0,0,,22,34,,,,,,false,,,0,0,0,0,0,0,false,0,,0,0,0\r\n",
 		}},
 		"only both groups matter": {0, 0, &record.Tally{Counts: []uint64{45, 0, 0}, NotServed: 5}, nil, "TOP", []string{
 			"40 eligible voters in offices recorded as failed, and 5 voters", "Together they could have", `"gaps_could_change": false`,
@@ -168,7 +168,7 @@ func TestAResultSaysThatAnOfficeStoppedWaiting(t *testing.T) {
 	total := read(t, n, "TOP", results.Alone)
 	wantWords(t, total, "Passed (provisional).", "1 office closed while there were still signs", "They could have changed the outcome.")
 	var sheet strings.Builder
-	if err := results.WriteCSV(&sheet, total); err != nil || !strings.Contains(sheet.String(), ",carried,true,") || !strings.HasSuffix(strings.TrimSpace(sheet.String()), ",1,,false,0,,0,0") {
+	if err := results.WriteCSV(&sheet, total); err != nil || !strings.Contains(sheet.String(), ",carried,true,") || !strings.HasSuffix(strings.TrimSpace(sheet.String()), ",1,,false,0,,0,0,0") {
 		t.Errorf("the CSV is %s, with the error %v", &sheet, err)
 	}
 	wantWords(t, read(t, n, n.Manifest.Offices[1].ID, results.Alone), "still signs", "!have changed")

@@ -152,6 +152,9 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		err = cmp.Or(err, unread)
 	}
 	result.canvass = l.Canvass
+	if c := result.Office.Count; c != nil && c.NotServed != nil {
+		*c.NotServed, c.Voided = l.Unserved(r.m, result.Seal.Seal)
+	}
 	expected := result.Seal != nil && result.Seal.ExpectsPaper(r.m)
 	if !record.TakesReturns(r.m) || err == nil && !expected && l.whole.Len() == 0 {
 		return
@@ -164,6 +167,9 @@ func (r *Reader) findPaper(ctx context.Context, here key, result *Result) {
 		office, _ := r.m.OfficeIndex(a.ID)
 		if sum := l.Sums[office]; sum.Settled > 0 && (a.Count != nil || a.declared || a.lost || result.Failure != nil) {
 			a.addPaper(sum)
+		} else if sum.Settled > 0 && a == &result.Office && result.inParent != nil {
+			a.addPaper(sum)
+			a.Total = a.Total.plus(result.inParent.Counts)
 		}
 	}
 }
@@ -180,8 +186,12 @@ func (a *Area) addPaper(sum record.PaperSum) {
 	a.Paper = &Paper{sum.Towns, sum.Settled, sum.Registered, sum.Received, sum.Unregistered, sum.Unopened, PaperCount(sum.PaperCount)}
 	a.Total = &Total{sum.Options, sum.Turnout()}
 	if a.Count != nil && !a.lost {
-		a.Total = &Total{sum.Plus(record.PaperCount{Options: a.Count.Options}).Options, sum.Turnout() + a.Count.Ballots}
+		a.Total = a.Total.plus(a.Count.Options)
 	}
+}
+
+func (t *Total) plus(online []uint64) *Total {
+	return &Total{record.PaperCount{Options: t.Options}.Plus(record.PaperCount{Options: online}).Options, t.Ballots + record.Tally{Counts: online}.Ballots()}
 }
 
 // Shown returns the figures that people are shown of an area, or nil if it has none. Beneath a failure, only paper is in them.

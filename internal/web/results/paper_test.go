@@ -54,7 +54,7 @@ func TestPaperStandsBesideTheSealsInEveryForm(t *testing.T) {
 	if text := wantWritten(t, results.WriteText, r).String(); strings.Contains(text, "On paper: 0.") {
 		t.Errorf("the seal's number contradicts the returns in\n%s", text)
 	}
-	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,5,0,0,0,false,,,0,0,0,0,0,0,false,0,,0,0\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
+	wantWritten(t, results.WriteCSV, r, ",40,130,290,140,5,0,0,0,false,,,0,0,0,0,0,0,false,0,,0,0,0\r\n", "failed,100,'=flooded,no,,,,,,,,,,,,,65,65,100,100,")
 	wantWritten(t, results.WriteText, read(t, n, "O-0-0", results.Alone), "Received: 100")
 
 	n.File(rt.Certified(f, must.Get(top.Book.Certify(top.Seal, ""))))

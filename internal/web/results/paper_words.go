@@ -159,9 +159,7 @@ func cells(numbers []uint64) string {
 // leftOutOfTotal words each group that is in no option's count of the result's office, online or on paper.
 func (r *Result) leftOutOfTotal() []string {
 	t, c := r.canvass.Turnout(r.m, r.Seal.Seal, r.Seal.Office), *r.Office.Count
-	if c.Missing, c.Paper = t.Missing, nil; t.GaveWay > 0 {
-		c.NotServed = new(*c.NotServed - t.GaveWay)
-	}
+	c.Missing, c.Paper = t.Missing, nil
 	groups := r.leftOut("caveat.", &c)
 	add := func(key string, n uint64) {
 		if n > 0 {
@@ -169,7 +167,7 @@ func (r *Result) leftOutOfTotal() []string {
 		}
 	}
 	if record.HasPaperPolls(r.m, r.referendum) || t.AwaitsFailed {
-		add("caveat.awaited", r.mostAwaited(t))
+		add(either(t.AwaitsFailed, "caveat.awaitedOfFailed", "caveat.awaited"), r.mostAwaited(t))
 	} else {
 		add("caveat.paper", t.Awaited)
 	}

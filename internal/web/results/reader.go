@@ -155,10 +155,11 @@ func (r *Reader) Read(ctx context.Context, referendum, office int, depth Depth) 
 		r.boards.start(key{office: result.question().District})
 		r.findPaper(ctx, here, result)
 		r.findOfficials(ctx, here, result)
-	} else if slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count != nil || a.declared }) {
+	} else if result.inParent != nil || slices.ContainsFunc(result.Beneath, func(a Area) bool { return a.Count != nil || a.declared }) {
 		r.findPaper(ctx, here, result)
 	}
 	if seal != nil && r.m.TakesVoters() {
+		r.findLateWithdrawals(ctx, here, result)
 		r.findKeptOut(ctx, result)
 	}
 	if result.Office.Cause == NoReply {

@@ -225,6 +225,8 @@ type Count struct {
 	WithdrawnUnknown bool `json:"withdrawn_unknown,omitempty"`
 	// Interrupted counts the towns that were interrupted around the voters' deadline. It is nil if no seal that was read tells.
 	Interrupted *uint64 `json:"interrupted"`
+	// Losses counts the towns that may have lost saved ballots, as their officials accepted.
+	Losses uint64 `json:"losses,omitempty"`
 	// Voided counts the voters of boxes below the floor who were registered for paper or cancelled after the online close.
 	Voided uint64 `json:"voided,omitempty"`
 
@@ -300,6 +302,7 @@ func (c *Count) noteTowns(m *federation.Manifest, seal *record.Seal, office int)
 	var known bool
 	c.Withdrawn, known = seal.WithdrawnUnder(m, office)
 	c.WithdrawnUnknown = !known
+	c.Losses = uint64(len(slices.DeleteFunc(slices.Clone(seal.LossAt), func(town int) bool { return !m.Covers(office, town) })))
 	if positive(c.Dropped) && record.DroppedMayGiveWay(m, seal.Referendum) { // only their late orders tell
 		c.Dropped = nil
 	}

@@ -88,7 +88,7 @@ func TestWhatIsNotSealedHasNoCountInAnyFormat(t *testing.T) {
 	if err := json.Unmarshal(asJSON.Bytes(), &back); err != nil || back.Office.Count != nil || back.Outcome != nil {
 		t.Errorf("as JSON: %v\n%s", err, &asJSON)
 	}
-	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,\r\n") {
+	if !strings.Contains(asCSV.String(), "\nrail,TOP,Office TOP,,not_sealed,400,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,\r\n") {
 		t.Errorf("as CSV:\n%s", &asCSV)
 	}
 }

@@ -54,7 +54,7 @@ func TestAPluralityNamesItsWinnerOrItsTie(t *testing.T) {
 	t.Parallel()
 	sites := federation.DraftReferendum{Options: []string{"Harbour", "Hill", "Centre"}, Rule: federation.Rule{Proposal: federation.Plurality}}
 	won := read(t, withDropped(t, 0, sites, 0, 5, 11, 9), "TOP", results.Descendants)
-	wantWords(t, won, "Chosen: “Hill”", "5 for “Harbour”, 11 for “Hill”, 9 for “Centre”.", `"proposal": null`, ",chosen,", ",0,true,0,0\r\n", "!against", "!Rejected")
+	wantWords(t, won, "Chosen: “Hill”", "5 for “Harbour”, 11 for “Hill”, 9 for “Centre”.", `"proposal": null`, ",chosen,", ",0,true,0,0,0\r\n", "!against", "!Rejected")
 	wantWritten(t, results.WriteNIST, won, "Chosen: “Hill”", "more ballots than any other")
 	tied := withDropped(t, 0, sites, 0, 9, 5, 9)
 	wantWords(t, read(t, tied, "TOP", results.Alone), "a tie between “Harbour”, “Centre”", `"passed": false`, ",tie,")

@@ -1,12 +1,14 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"referendum/api"
+	"referendum/record"
 )
 
 const (
@@ -48,11 +50,7 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 		}
 	}
 	for _, q := range questions {
-		select {
-		case <-q.done:
-		case <-time.After(time.Until(q.began.Add(q.wait))):
-		case <-ctx.Done():
-		}
+		q.await(ctx)
 	}
 	r.withdrawals.mu.Lock()
 	defer r.withdrawals.mu.Unlock()
@@ -71,6 +69,36 @@ func (r *Reader) findWithdrawals(ctx context.Context, here key, result *Result) 
 	}
 	result.noteWithdrawn(withdrawn)
 	result.Office.withdrawn = len(towns) > 0 && len(withdrawn) == len(towns)
+}
+
+// findLateWithdrawals has a sealed result go by the withdrawals of failed towns that its seal does not name. The returns tell
+// of those, and so does the office's own log. A certificate that was made without the log's word keeps its outcome.
+func (r *Reader) findLateWithdrawals(ctx context.Context, here key, result *Result) {
+	seal := result.canvass.Knowing(r.m, result.Seal.Seal)
+	var logged []int
+	if unnamed := seal.MayHaveWithdrawn(r.m); unnamed != nil {
+		r.askAboutWithdrawal(here.office).await(ctx)
+		r.withdrawals.mu.Lock()
+		said := cmp.Or(r.withdrawals.found[here], &api.ReferendumStatus{})
+		r.withdrawals.mu.Unlock()
+		logged = slices.DeleteFunc(unnamed, func(town int) bool { return !slices.Contains(said.WithdrawnAt, r.m.Offices[town].ID) })
+	}
+	known := seal.WithWithdrawn(r.m, logged)
+	if result.noteWithdrawn(known.WithdrawnAt); !result.canvass.Certified {
+		seal = known
+	}
+	result.Seal = &record.SignedSeal{Seal: seal, Hash: result.Seal.Hash, Statement: result.Seal.Statement}
+	if c := result.Office.Count; c != nil {
+		c.Withdrawn = known.Withdrawn
+	}
+}
+
+func (q *question) await(ctx context.Context) {
+	select {
+	case <-q.done:
+	case <-time.After(time.Until(q.began.Add(q.wait))):
+	case <-ctx.Done():
+	}
 }
 
 func (r *Result) noteWithdrawn(towns []int) {
