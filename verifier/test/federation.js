@@ -39,6 +39,8 @@ const sinceVersion5 = (...fields) => cat(...(version >= 5 ? fields : []));
 
 /** @param {Buffer[]} fields */
 const sinceVersion6 = (...fields) => cat(...(version >= 6 ? fields : []));
+/** @param {...Buffer} fields */
+const sinceVersion7 = (...fields) => cat(...(version >= 7 ? fields : []));
 
 /** @param {number[]} offices */
 const indexes = (offices) => list(offices.map(u16));
@@ -74,7 +76,7 @@ function officeBytes(id, index) {
   const gateway = publicOf(importSecret("X25519", sha256(id)));
   const exchange = sinceVersion4(publicOf(importSecret("X25519", sha256(`${id} exchange`))));
   const holders = [1, 2, 3].map((k) => (index + k) % ids.length);
-  const keepers = sinceVersion5(bytes(`${index}`), list([]), indexes([...new Set([...holders, parents[index]])].filter((office) => office < ids.length)));
+  const keepers = sinceVersion5(bytes(`${index}`), list([]), indexes([...new Set([...holders, parents[index]])].filter((office) => office < ids.length)), sinceVersion7(bytes(index % 2 ? "alp" : "")));
   if (parents.includes(index)) return cat(head, list(times(2, (i) => keyOf(`${id} official ${i}`).key)), exchange, keepers, list([]));
   const doors = sinceVersion4(u64(7), list(id === "TOWN" ? [cat(bytes("127.0.0.1:7303"), keyOf("TOWN replica 3").key)] : []));
   const places = sinceVersion3(u32(reserveOf(id).length), list(id === "TOWN" ? [cat(bytes("HAMLET"), bytes("Hamlet"), u32(9), sinceVersion5(bytes("")))] : []));
@@ -97,7 +99,7 @@ const rule = version < 4 ? [u8(0), proposal, blanks, u8(0)] : [proposal, blanks,
 const rail = cat(
   ...[bytes("rail"), bytes("Build it?"), u16(0), list(options.map(bytes))],
   ...[u64(1000), u64(2000), ...rule, sinceVersion5(u64(0), list([]), list([]), bytes("677"), bytes("federal"))],
-  ...(version >= 7 ? [u8(1), u64(0)] : []),
+  sinceVersion7(u8(1), u64(0)),
   sinceVersion3(bytes("en"), list([cat(bytes("de-CH"), bytes("Eine Bahn.\n\nBauen?"), list(times(optionCount, (i) => bytes(`Wahl ${i}`))))])),
 );
 
@@ -109,6 +111,7 @@ const head = cat(
   ...[u16(40), u16(20), u32(1000), u32(1000), sinceVersion3(u32(60000)), sinceVersion4(u16(50))],
   sinceVersion5(bytes(""), list([]), Buffer.alloc(32), u16(20), list([]), list([])),
   sinceVersion6(bytes("https://check.example.org"), list([cat(Buffer.alloc(32, 7), list([cat(bytes("park"), Buffer.of(3), bytes(""))]))])),
+  sinceVersion7(u8(9)),
 );
 const pieces = [head, u32(ids.length), ...ids.map(officeBytes), u32(1), rail];
 
