@@ -67,6 +67,10 @@ const (
 	// in a row, and then does not campaign for HandoverHold.
 	HandoverBeats = 2
 	HandoverHold  = 3 * time.Second
+	// Stranded is how long a follower must have offered to take in a replica that has no route to the leader, before that hands over.
+	Stranded = 2 * time.Second
+	// Wanted is how long such a replica asks for that after a client's request. It outlasts every sender's pause.
+	Wanted = 10 * time.Second
 	// LeaveOutOffice is how long most keepers of an office may owe an answer before it is left out.
 	LeaveOutOffice = 3 * time.Second
 	// LeaveOutKeeper is the same for a single one. It outlasts a restart.

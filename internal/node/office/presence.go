@@ -174,10 +174,10 @@ func (p *presence) Silent() bool {
 	return p.awaited && waited >= timing.RelaySilence
 }
 
-// Reached implements replica.Relays.
+// Reached implements replica.Relays. An office above the towns has none.
 func (p *presence) Reached() bool {
 	p.ask()
-	return p.host.Now() < p.reachedUntil
+	return len(p.contacts) == p.peers || p.host.Now() < p.reachedUntil
 }
 
 func count(contacts []contact) api.Reach {

@@ -15,7 +15,8 @@ import (
 // A leader that reaches its peers and no other office can do no work, and its heartbeats would keep
 // them from electing another. So its messages say what it lacks. Its peers then try to reach that,
 // and say whether they do. It hands over only to one that does: while the whole office is cut off,
-// nobody could do better. A candidate that waits for its keepers does the same.
+// nobody could do better. A candidate that waits for its keepers does the same. An election takes more
+// of them than an entry does, so one that reaches too few for that looks for a peer whom they would elect.
 
 // Relays are what a leader needs in other offices, besides its keepers.
 type Relays interface {
@@ -30,9 +31,11 @@ const (
 	needKeepers = iota
 	needRelays
 	needDepth // as many keepers as an office needs that lacks a replica
-	needLinks // for its entries, which only a successor can try
+	needLinks // for a leader's entries, which only a successor can try, or to the leader; see stranded.go
 	needRoom  // on its machine's link, and of use to a leader
 	needSpare // room on that link, which is all that a refill asks for
+	needClaim // as many keepers as an election needs
+	needFence // and those must be a reading. Only a candidate says this, beside needClaim
 )
 
 // calmFor is how long after a long queue a replica offers to lead. Where all machines are short, their queues come
@@ -46,6 +49,10 @@ type handover struct {
 	triedAt   time.Duration // for a peer that lacks something
 	busyUntil time.Duration // its own line to other offices is full, so their answers are late
 	holdUntil time.Duration // it has handed over, and does not campaign before
+
+	wantedUntil time.Duration // a client has asked for something
+	greetedAt   time.Duration // its peers, since one is stranded
+	unitedAt    time.Duration // when no follower last offered to take a stranded one in
 
 	agreed   disklog.Position // the last note, as of the last heartbeat
 	agreedAt time.Duration    // when that last moved, or no entry was waiting
@@ -99,11 +106,15 @@ func (r *Replica) considerHandover() bool {
 	h.isCutOff = short
 	h.lacks = smallset.Set(0).With(needKeepers, short).With(needDepth, short && d == keeping.Deep).
 		With(needRelays, r.relays != nil && r.role().state == raft.StateLeader && r.relays.Silent())
+	if !short && r.cannotWin() {
+		needsReading := r.consent.basis == keeping.Fence || r.tally().BehindFence
+		h.lacks = h.lacks.With(needClaim, true).With(needFence, needsReading).With(needDepth, d == keeping.Deep)
+	}
 	if now < h.busyUntil { // a successor would fill it alike, and begin every run anew
 		h.lacks = 0
 	}
 	h.lacks = h.lacks.With(needLinks, r.entriesCannotLeave())
-	needs, successor := h.lacks.With(needLinks, false).With(needKeepers, true).With(needDepth, d == keeping.Deep), NoLeader
+	needs, successor := h.lacks.With(needLinks, false).With(needFence, false).With(needKeepers, true).With(needDepth, d == keeping.Deep), NoLeader
 	if h.queue >= timing.LongQueue && r.isRefilling() { // a successor would fill its link alike, so only a queue between two pieces counts
 		h.queuedSince = now
 	}
@@ -113,9 +124,7 @@ func (r *Replica) considerHandover() bool {
 	}
 	for i := range r.peers {
 		p := &r.peers[i]
-		// One that lacks entries would not get this replica's vote.
-		caughtUp := r.role().state != raft.StateLeader || r.consent.synced[i] >= r.panel.told.Index
-		if h.lacks == 0 && !lacksRoom || !r.isPeer(i) || r.isMissing(i) || p.aside || !caughtUp || p.reaches&needs != needs {
+		if h.lacks == 0 && !lacksRoom || !r.couldSucceed(i, needs) {
 			p.betterFor = 0
 		} else if p.betterFor++; p.betterFor >= timing.HandoverBeats && successor == NoLeader {
 			successor = i
@@ -123,12 +132,15 @@ func (r *Replica) considerHandover() bool {
 			successor = i // a peer may have a queue that it has not found yet
 		}
 	}
-	if successor == NoLeader {
+	switch uniter := r.uniter(needs); {
+	case successor == NoLeader && uniter == NoLeader:
 		return false
-	}
-	if lacksRoom {
+	case successor == NoLeader:
+		successor = uniter
+		r.host.Log().Warn("the route between this replica and a running peer is broken, so it hands over", "successor", successor)
+	case lacksRoom:
 		r.host.Log().Warn("this machine's link is full, so the replica hands over", "successor", successor, "queue", h.queue)
-	} else {
+	default:
 		r.host.Log().Warn("this replica does not reach the other offices or its followers' logs, and hands over", "successor", successor)
 	}
 	h.queuedSince, h.lacks, h.holdUntil = now, 0, now+timing.HandoverHold+timing.LinkTrips*h.queue
@@ -142,6 +154,30 @@ func (r *Replica) considerHandover() bool {
 	}
 	r.moveToTerm(r.role().term + 1)
 	return true
+}
+
+// couldSucceed reports whether a replica is a peer that is fit to lead, and reaches all that is needed.
+func (r *Replica) couldSucceed(replica int, needs smallset.Set) bool {
+	p := &r.peers[replica]
+	// One that lacks entries would not get this replica's vote.
+	caughtUp := r.role().state != raft.StateLeader || r.consent.synced[replica] >= r.panel.told.Index
+	return r.isPeer(replica) && !r.isMissing(replica) && !p.aside && caughtUp && p.reaches&needs == needs
+}
+
+// cannotWin reports whether this replica claims a term, and the keepers that answer it are too few to elect it.
+func (r *Replica) cannotWin() bool {
+	return r.isClaiming() && !r.rule().IsElected(r.tally(), r.consent.basis, r.panel.those(r.answersWithin(timing.KeeperSilence)))
+}
+
+// couldWin reports whether some keepers would elect this replica, if it had the votes of a candidate that lacks them.
+func (r *Replica) couldWin(lacks, keepers smallset.Set) bool {
+	votes := len(r.peers)
+	if lacks.Has(needDepth) {
+		votes = r.majority()
+	}
+	voters := smallset.Set(1<<votes - 1)
+	e := keeping.Election{Replicas: len(r.peers), Voters: voters, Informed: voters, BehindFence: lacks.Has(needFence)}
+	return r.rule().IsElected(e, keeping.SureMajority, keepers)
 }
 
 // entriesCannotLeave reports whether a leader's entries have long reached no majority, over links that break.
@@ -184,8 +220,10 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 	}
 	h.triedAt = now
 	heard := func(s *panelist) bool { return s.answered && !s.stuck && now-s.heardAt < timing.KeeperSilence }
+	canUnite := r.canUnite()
 	h.reaches = smallset.Set(0).With(needKeepers, r.written(heard, keeping.Shallow)).With(needDepth, r.written(heard, keeping.Deep)).
-		With(needRelays, lacks.Has(needRelays) && r.relays != nil && r.relays.Reached())
+		With(needRelays, (lacks.Has(needRelays) || canUnite) && r.relays != nil && r.relays.Reached()).
+		With(needClaim, lacks.Has(needClaim) && r.couldWin(lacks, r.panel.those(heard))).With(needLinks, canUnite)
 	h.isCutOff = h.isCutOff && !h.reaches.Has(needKeepers)
 	for _, s := range r.panel.panelists {
 		r.ask(s)
@@ -196,6 +234,9 @@ func (r *Replica) tryFor(lacks smallset.Set) {
 func (r *Replica) needs() (lacks, reaches smallset.Set) {
 	if r.election.role.state == raft.StateLeader || r.election.role.state == raft.StateCandidate {
 		lacks = r.handover.lacks.With(needRoom, r.handover.queue >= timing.LongQueue)
+	}
+	if r.isStranded(r.id.Replica) && r.election.role.state != raft.StateCandidate {
+		lacks = lacks.With(needLinks, true)
 	}
 	if r.host.Now()-r.handover.triedAt < timing.LeaderSilence {
 		reaches = r.handover.reaches

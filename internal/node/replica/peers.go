@@ -200,7 +200,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	p.clock.take(stamps)
 	p.trip.take(r.host.Now(), stamps.echo)
 	r.noteQueues(p)
-	r.tryFor(says.lacks)
+	r.tryFor(says.lacks.With(needLinks, says.lacks.Has(needLinks) && !r.isStranded(from)))
+	r.noteStranded(from)
 	if from == r.status.Leader && (r.applied >= r.chase.index || says.applied < r.chase.index) {
 		r.chase = chase{index: says.applied, since: r.host.Now()}
 	}
