@@ -10,6 +10,6 @@
 
 **The option that lost.** A follower could keep a copy and offer it to each new leader, as it does with keys. But an order would then take effect after its sender had given up.
 
-**Cost.** Such a route adds a second. Nothing more is sent while the log takes under a second. An order to leave out a keeper still needs the leader, since it must name that replica's present occasion. A replaced official's board that a neighbouring office sends still needs it too.
+**Cost.** Such a route adds a second. Nothing more is sent while the log takes under a second. An order to leave out a keeper [got a rule of its own later](leave-out-needed-the-leader.md), since it must name the leader's present occasion. A replaced official's board that a neighbouring office sends still needs the leader.
 
 **Tests.** `TestOfficialsNeedNoRouteToTheLeader` and `TestATownNeedsNoRouteToTheLeadersAboveIt`.

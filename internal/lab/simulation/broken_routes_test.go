@@ -1,14 +1,19 @@
 package simulation_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"referendum/api"
 	"referendum/federation"
+	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/replica"
 	"referendum/record"
 	"referendum/record/recordtest"
 )
@@ -137,4 +142,54 @@ func TestATownNeedsNoRouteToTheLeadersAboveIt(t *testing.T) {
 		_, filings, _ := n.PaperTotal(0)
 		return len(filings) > 0
 	})))
+}
+
+// leaveOutUnseen signs an order as officials do who cannot reach the town's leader. It returns a function that
+// repeats the order to some replicas for ten seconds, and gives the first answer that is final.
+func leaveOutUnseen(s *simulation.Simulation, keeper int) func(...*world.Machine) (bool, error) {
+	l := *leaveOutOrder(s, leaf, keeper, time.Hour).LeaveOut
+	l.Occasions[s.Leader(leaf).ID.Replica] = 0
+	order := recordtest.Signed(s.Federation, must.Get(record.NewLeaveOut(s.Manifest, leaf, l)))
+	return func(replicas ...*world.Machine) (done bool, err error) {
+		for range 10 {
+			for _, m := range replicas {
+				if m.Turn(func() { done, err = simulation.NodeOn(m).Order(order) }); done || err != nil {
+					return done, err
+				}
+			}
+			s.Pass(time.Second)
+		}
+		return false, nil
+	}
+}
+
+// newTownOfTwoKeepers also returns the town's followers, and the keeper that is not its parent.
+func newTownOfTwoKeepers(t *testing.T) (_ *simulation.Simulation, followers []*world.Machine, keeper int) {
+	f := federationtest.New(newSpec(1, 3, 40, []int{3}, 1, hours{0, 2 * time.Minute}))
+	s := newSimulation(t, simulation.Config{Seed: 1, Federation: f})
+	s.Pass(2 * time.Second)
+	return s, slices.DeleteFunc(slices.Clone(s.Offices[leaf]), func(m *world.Machine) bool { return m == s.Leader(leaf) }), f.Office("N1")
+}
+
+func TestFollowersGiveTheLeadersRefusalToLeaveOutAKeeper(t *testing.T) {
+	t.Parallel()
+	s, followers, keeper := newTownOfTwoKeepers(t)
+	if _, err := leaveOutUnseen(s, keeper)(followers...); !errors.Is(err, api.ErrRefused) || !strings.Contains(err.Error(), replica.ErrKeeperIsThere.Error()) {
+		t.Errorf("an order for a keeper that runs gives %v", err)
+	}
+}
+
+func TestAnOrderToLeaveOutAKeeperNeedsNoRouteToTheLeader(t *testing.T) {
+	t.Parallel()
+	s, followers, gone := newTownOfTwoKeepers(t)
+	killOffice(s, gone)
+	s.Pass(5 * time.Second)
+	give := leaveOutUnseen(s, gone)
+	if done, err := give(followers[0]); done || err != nil || len(simulation.NodeOn(s.Leader(leaf)).Status().LeftOut) > 0 {
+		t.Fatalf("the word of one replica, which may have an old order, is enough: %t, %v", done, err)
+	}
+	if done, err := give(followers...); !done {
+		t.Fatalf("the order is not carried out: %v", err)
+	}
+	voteAll(t, s, addHonest(s, 40, 0, time.Second), 20*time.Second)
 }

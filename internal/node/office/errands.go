@@ -5,8 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"referendum/federation"
-	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/record"
 )
@@ -25,6 +23,8 @@ const (
 	errandBoard
 	errandDelivery
 	errandWithdrawal
+	errandLeaveOut // these two are described in leave_out.go
+	errandVerdict
 )
 
 const (
@@ -60,12 +60,13 @@ func (e *errands) isDue(errand []byte, now time.Duration) bool {
 
 // passOn takes an errand that this replica has found neither done nor wrong.
 func (n *Node) passOn(kind byte, body []byte) {
+	n.replica.Wanted()
 	leader := n.replica.Status().Leader
 	if leader == n.id.Replica || leader == replica.NoLeader {
 		return
 	}
 	if errand := append([]byte{kind}, body...); n.errands.isDue(errand, n.host.Now()) {
-		n.host.Send(federation.ReplicaID{Office: n.id.Office, Replica: leader}, host.KindErrand, errand)
+		n.tellColleague(leader, errand)
 	}
 }
 
@@ -73,16 +74,29 @@ func (n *Node) passOn(kind byte, body []byte) {
 func (n *Node) passOnUnless(done bool, err error, kind byte, encode func() []byte) (bool, error) {
 	if !done && err == nil {
 		n.passOn(kind, encode())
+	} else if !done { // it may refuse only because it is behind
+		n.replica.Wanted()
 	}
 	return done, err
 }
 
-// takeErrand answers nobody. The sender learns from the followers when the log has it.
-func (n *Node) takeErrand(errand []byte) {
-	if len(errand) == 0 || !n.replica.Status().Leading {
+func (n *Node) takeErrand(from int, errand []byte) {
+	if len(errand) == 0 {
 		return
 	}
-	switch body := errand[1:]; errand[0] {
+	switch kind, body := errand[0], errand[1:]; {
+	case kind == errandLeaveOut:
+		n.takePassedOrder(from, body)
+	case kind == errandVerdict:
+		n.takeVerdict(from, body)
+	case n.replica.Status().Leading:
+		n.runErrand(kind, body)
+	}
+}
+
+// runErrand answers nobody. The sender learns from the followers when the log has it.
+func (n *Node) runErrand(kind byte, body []byte) {
+	switch kind {
 	case errandOrder:
 		if order, err := record.OpenPosted(n.manifest, body); err == nil {
 			_, _ = n.Order(order)

@@ -2,7 +2,6 @@ package office
 
 import (
 	"crypto/sha256"
-	"fmt"
 
 	"referendum/api"
 	"referendum/federation"
@@ -80,30 +79,6 @@ func (n *Node) order(order *record.Order, knowsSigners bool) (done bool, _ error
 		n.municipal.extending[order.Hash()] = order
 	}
 	return false, nil
-}
-
-// leaveOut is for an office of any level, also while it waits to start.
-func (n *Node) leaveOut(order *record.Order) (done bool, _ error) {
-	switch {
-	case order.Office != n.id.Office:
-		return false, fmt.Errorf("%w: the order is for another office", api.ErrRefused)
-	case !order.LeaveOut.HoldsAt(n.timeOrOwn()):
-		return false, fmt.Errorf("%w: the order has expired, or this replica's clock is wrong", api.ErrRefused)
-	}
-	occasion := order.LeaveOut.Occasions[n.id.Replica]
-	if occasion == n.replica.Occasion() && n.manifest.Version >= federation.LodgingVersion { // on any other occasion it changes nothing
-		if !n.boards.AskKeepers(order.LeaveOut.Keeper, func() { _, _ = n.leaveOut(order) }) { // the officials learn how it went when they ask again
-			return false, nil
-		}
-		if err := n.boards.CheckByKeepers(&order.Document); err != nil {
-			return false, boards.Refusal(err, api.ErrRefused)
-		}
-	}
-	done, err := n.replica.LeaveOut(order.LeaveOut.Keeper, occasion, order.LeaveOut.AcceptsLoss)
-	if err != nil {
-		return false, fmt.Errorf("%w: %w", api.ErrRefused, err)
-	}
-	return done, nil
 }
 
 // awaitsExtension reports whether an order for paper leaves out a question whose extension is on its way into the log.
