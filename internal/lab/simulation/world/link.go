@@ -87,8 +87,21 @@ func (w *World) CutVoters(spared ...int) (mend func()) {
 // CutVoter loses every packet of one address, for good.
 func (w *World) CutVoter(address int) { w.lostVoters = append(w.lostVoters, address) }
 
-func (w *World) isCut(address int) bool {
-	return w.votersCut > 0 && !slices.Contains(w.spared, address) || slices.Contains(w.lostVoters, address)
+// A way is the route between a voter's address and one machine.
+type way struct {
+	address int
+	machine *Machine
+}
+
+// CutVoterFrom loses every packet between one address and one machine, for good.
+func (w *World) CutVoterFrom(address int, m *Machine) {
+	w.lostWays = append(w.lostWays, way{address, m})
+}
+
+func (l *Link) isCut() bool {
+	w, address := l.machine.world, l.client.Address
+	return w.votersCut > 0 && !slices.Contains(w.spared, address) || slices.Contains(w.lostVoters, address) ||
+		slices.Contains(w.lostWays, way{address, l.machine})
 }
 
 func (l *Link) accept() {
@@ -159,7 +172,7 @@ func (l *Link) Abandon() {
 // carry has something arrive at one end, behind all that is on its way there.
 func (l *Link) carry(last *time.Duration, arrive func()) {
 	m, w := l.machine, l.machine.world
-	if !l.dead && w.isCut(l.client.Address) {
+	if !l.dead && l.isCut() {
 		l.dead, l.ending = true, host.Unreachable
 		w.After(timing.Unacked, l.closeServer)
 	}
@@ -254,7 +267,7 @@ func (p *process) RingBack() (rung int, answered func() int) {
 		w.After(l.client.RoundTrip, func() {
 			switch {
 			case w.now-l.up >= time.Minute:
-			case w.isCut(l.client.Address) || m.dark || m.isolated > 0:
+			case l.isCut() || m.dark || m.isolated > 0:
 				w.After(gap, func() { ring(l, 2*gap) })
 			default:
 				count++

@@ -49,6 +49,16 @@ func (w *World) Cut(from, to *Machine) (mend func()) {
 	}
 }
 
+// Refuse is [World.Cut] by a firewall that answers, so the sender hears of a broken link.
+func (w *World) Refuse(from, to *Machine) (mend func()) {
+	mendCut := w.Cut(from, to)
+	w.refusals[route{from, to}]++
+	return func() {
+		mendCut()
+		w.refusals[route{from, to}]--
+	}
+}
+
 // Isolate cuts the machine off from all others and from voters, until mend is
 // called.
 func (m *Machine) Isolate() (mend func()) {
@@ -84,6 +94,9 @@ func (p *process) Send(id federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 	sent := Event{Kind: Sent, Machine: from.ID, Peer: id, Message: kind, Body: body}
 	w.emit(sent)
+	if w.refusals[route{from, to}] > 0 {
+		w.After(w.latency(from, to), func() { p.turn(func() { p.program.LinkDown(id) }) })
+	}
 	if w.blocked(from, to) || w.Drop != nil && w.Drop(sent) || w.Chance(w.Weather.Loss) {
 		return
 	}

@@ -21,6 +21,7 @@ type World struct {
 	votersCut  int   // how many cuts of the voters' network are in force
 	spared     []int // by that
 	lostVoters []int // the addresses that are cut off by themselves
+	lostWays   []way // the routes of single addresses that are broken
 
 	// Rand is the source of every choice that the world makes.
 	Rand *rand.Rand
@@ -41,6 +42,7 @@ type World struct {
 	planned  uint64
 	machines map[federation.ReplicaID]*Machine
 	cuts     map[route]int
+	refusals map[route]int // the cuts that the sender hears of
 	lines    []*Line
 	taps     []func(Event)
 	digest   uint32
@@ -54,6 +56,7 @@ func New(seed uint64, epoch time.Time) *World {
 		epoch:    epoch,
 		machines: map[federation.ReplicaID]*Machine{},
 		cuts:     map[route]int{},
+		refusals: map[route]int{},
 	}
 }
 
