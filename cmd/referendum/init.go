@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"referendum/federation"
@@ -70,13 +71,18 @@ func (c *initCmd) Run(ctx context.Context) (err error) {
 // writeServers makes the directory of one server at a path, or those of several beneath it: all, or none.
 func writeServers(path string, contents setup.Contents, secrets []federation.Secrets) error {
 	var made []*setup.Directory
-	for i := range secrets {
-		dir := path
-		if contents.Secrets = secrets[i]; len(secrets) > 1 {
-			id, _ := contents.Manifest.FindReplica(secrets[i].Key.Public()) // Check has found it
-			dir = filepath.Join(dir, setup.ServerName(len(contents.Manifest.Offices[id.Office].Replicas), i))
+	dirOf := func(i int) string {
+		if len(secrets) == 1 {
+			return path
 		}
-		d, err := setup.Write(dir, contents)
+		id, _ := contents.Manifest.FindReplica(secrets[i].Key.Public()) // Check has found it
+		return filepath.Join(path, setup.ServerName(len(contents.Manifest.Offices[id.Office].Replicas), i))
+	}
+	_, err := os.Lstat((&setup.Directory{Path: dirOf(len(secrets) - 1)}).SecretsFile())
+	contents.Unfinished = err != nil
+	for i := range secrets {
+		contents.Secrets = secrets[i]
+		d, err := setup.Write(dirOf(i), contents)
 		if err != nil {
 			for _, d := range made {
 				err = errors.Join(err, d.Unmake())

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 )
 
 // The modes of what only its owner may read, and of what anyone may.
@@ -23,6 +24,16 @@ const (
 
 // unfinished follows the name of what is still being written.
 const unfinished = ".unfinished-"
+
+// Trip is called at each step of a write, and may fail it. Only tests set it.
+var Trip atomic.Pointer[func(path string) error]
+
+func step(path string) error {
+	if trip := Trip.Load(); trip != nil {
+		return (*trip)(path)
+	}
+	return nil
+}
 
 // WriteFile creates a file that holds data.
 func WriteFile(path string, mode fs.FileMode, data []byte) error {
@@ -37,10 +48,13 @@ func fillWith(data []byte) func(io.Writer) error {
 }
 
 // Create makes a file appear with all that fill writes, or not at all. Until then it has
-// another name, so a crash leaves no half file that could never be replaced.
+// another name, so a crash leaves no half file that could never be replaced. It removes what a killed run has left of a secret.
 func Create(path string, mode fs.FileMode, fill func(io.Writer) error) error {
+	if mode == Secret {
+		Tidy(path)
+	}
 	if _, err := os.Lstat(path); err == nil {
-		return exists(path)
+		return Exists(path)
 	}
 	return write(path, path+unfinished+rand.Text(), mode, fill, rename)
 }
@@ -54,7 +68,7 @@ func write(path, draft string, mode fs.FileMode, fill func(io.Writer) error, pla
 	}
 	buffered := bufio.NewWriter(file)
 	if err = fill(buffered); err == nil {
-		err = errors.Join(buffered.Flush(), file.Sync())
+		err = errors.Join(step(path), buffered.Flush(), file.Sync(), step(path))
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = place(draft, path)
@@ -69,20 +83,21 @@ func write(path, draft string, mode fs.FileMode, fill func(io.Writer) error, pla
 // file systems of memory sticks have none.
 func rename(draft, path string) error {
 	if os.Link(draft, path) == nil {
-		return os.Remove(draft)
+		return errors.Join(step(path), os.Remove(draft))
 	}
 	if _, err := os.Lstat(path); err == nil {
-		return exists(path)
+		return Exists(path)
 	}
 	return os.Rename(draft, path)
 }
 
 // CreateDir makes a private directory appear with all that fill puts in it, or
-// not at all. Until then it has another name, which fill is given.
+// not at all. Until then it has another name, which fill is given. It removes what a killed run has left.
 func CreateDir(path string, fill func(dir string) error) error {
 	path = filepath.Clean(path)
+	Tidy(path)
 	if _, err := os.Lstat(path); err == nil {
-		return exists(path)
+		return Exists(path)
 	}
 	parent := filepath.Dir(path)
 	if err := makeDirs(parent); err != nil {
@@ -99,6 +114,25 @@ func CreateDir(path string, fill func(dir string) error) error {
 		return errors.Join(err, os.RemoveAll(draft))
 	}
 	return SyncDir(parent)
+}
+
+// Tidy removes what killed runs of [Create] or [CreateDir] have left of a path. It does what it can,
+// since a draft that stays must not stop a write. It renames each first, so that a run which is still filling one
+// fails, and cannot give half of it the final name.
+func Tidy(path string) {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	for _, name := range names {
+		if draft := filepath.Join(dir.Name(), name); IsDraft(name, filepath.Base(path)) {
+			if doomed := path + unfinished + rand.Text(); os.Rename(draft, doomed) == nil {
+				_ = os.RemoveAll(doomed)
+			}
+		}
+	}
 }
 
 // makeDirs is os.MkdirAll with each new name made durable.
@@ -124,9 +158,10 @@ func SyncDir(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(step(path), dir.Sync(), dir.Close())
 }
 
-func exists(path string) error {
+// Exists returns the error for a path that is taken.
+func Exists(path string) error {
 	return fmt.Errorf("%s: %w, and is never written over", path, fs.ErrExist)
 }

@@ -63,6 +63,11 @@ func (d *Directory) RequestAmendment(address, operator string, now time.Time) (*
 	if err := cmp.Or(checkMove(d.Manifest, a), checkNewOperator(d.Manifest, a, operator)); err != nil {
 		return nil, err
 	}
+	drafts, _ := fs.Glob(os.DirFS(d.Path), "amended-*.key.*") // of killed runs, each for another key
+	for _, draft := range drafts {
+		name, _, _ := strings.Cut(draft, ".key.")
+		durable.Tidy(filepath.Join(d.Path, name+".key"))
+	}
 	path := filepath.Join(d.Path, amendedKeyName(a.Key))
 	if err := durable.WriteFile(path, durable.Secret, keyLine(secretKeyLabel, key.Seed())); err != nil {
 		return nil, err

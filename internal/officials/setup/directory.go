@@ -58,6 +58,8 @@ type Contents struct {
 	// Replacement leaves the data empty, so that the replica takes its log
 	// from its peers. Without it, the replica starts a new office.
 	Replacement bool
+	// Unfinished says that an earlier run for a new office may have been killed after it had made this directory, and before the last.
+	Unfinished bool
 }
 
 // Check makes sure that the secrets and the roll belong to the manifest. The Directory has no path yet.

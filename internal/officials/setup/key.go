@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"referendum/internal/base/durable"
 	"referendum/internal/base/plaintext"
@@ -31,20 +32,51 @@ func CreateKey(name string) (secretFile, publicFile string, err error) {
 }
 
 // CreateLockedKey is CreateKey with a passphrase, unless that is empty.
+//
+// The public half is written first, under a name of its own. So a second run can tell the key of a killed one from an old key, and finish it.
 func CreateLockedKey(name, passphrase string) (secretFile, publicFile string, err error) {
 	secretFile, publicFile = name+".key", name+".pub"
+	pending := publicFile + ".being-written"
+	if _, err := os.Lstat(publicFile); err == nil {
+		return "", "", durable.Exists(publicFile)
+	}
+	if _, err := os.Lstat(secretFile); err != nil {
+		if err := drawKey(secretFile, pending, passphrase); err != nil {
+			return "", "", err
+		}
+	} else if !isPair(secretFile, pending, passphrase) {
+		return "", "", durable.Exists(secretFile)
+	}
+	durable.Tidy(secretFile)
+	if err := os.Rename(pending, publicFile); err != nil {
+		return "", "", err
+	}
+	return secretFile, publicFile, durable.SyncDir(filepath.Dir(publicFile))
+}
+
+func drawKey(secretFile, publicFile, passphrase string) error {
 	key := sig.NewKey(sig.Random(rand.Reader))
 	secret, err := lockKey(key, passphrase)
 	if err != nil {
-		return "", "", err
+		return err
 	}
-	if err := durable.WriteFile(secretFile, durable.Secret, secret); err != nil {
-		return "", "", err
+	if err := durable.Replace(publicFile, durable.Public, keyLine(publicKeyLabel, key.Public())); err != nil {
+		return err
 	}
-	if err := durable.WriteFile(publicFile, durable.Public, keyLine(publicKeyLabel, key.Public())); err != nil {
-		return "", "", errors.Join(err, os.Remove(secretFile))
+	return durable.WriteFile(secretFile, durable.Secret, secret)
+}
+
+// isPair reports whether two files have the halves of one key, which has just that passphrase.
+func isPair(secretFile, publicFile, passphrase string) bool {
+	public, err := ReadPublicKey(publicFile)
+	if err != nil {
+		return false
 	}
-	return secretFile, publicFile, nil
+	isLocked := false
+	key, err := ParseFile(secretFile, maxSmallFile, func(file []byte) (sig.PrivateKey, error) {
+		return OpenKey(file, func() (string, error) { isLocked = true; return passphrase, nil })
+	})
+	return err == nil && key.Public() == public && isLocked == (passphrase != "")
 }
 
 // ReadKey reads the secret half of a person's key. If that has a passphrase, it asks for it.

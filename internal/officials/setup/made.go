@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"referendum/federation"
 	"referendum/internal/base/durable"
@@ -34,7 +35,7 @@ func NoteMade(m *federation.Manifest, dir string, folders ...string) error {
 		if lines, err = readMade(folder); err == nil {
 			err = durable.Replace(filepath.Join(folder, madeName), durable.Public, fmt.Appendf([]byte(madeHeader+lines), madeLine, m.Hash, path))
 		}
-		if !unwritable(err) {
+		if !unwritable(err) && !isFull(err) {
 			return err
 		}
 	}
@@ -43,11 +44,13 @@ func NoteMade(m *federation.Manifest, dir string, folders ...string) error {
 
 // NoteReplacement is [NoteMade] for a replica that stands in for another. That must not fail for want of a folder that can be written.
 func NoteReplacement(m *federation.Manifest, dir string, folders ...string) error {
-	if err := NoteMade(m, dir, folders...); !unwritable(err) {
+	if err := NoteMade(m, dir, folders...); !unwritable(err) && !isFull(err) {
 		return err
 	}
 	return nil
 }
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // readMade takes a record that does not exist for an empty one.
 func readMade(folder string) (lines string, err error) {

@@ -106,6 +106,9 @@ func SetPassphrase(path string, key sig.PrivateKey, passphrase string) error {
 	if path, err = filepath.EvalSymlinks(path); err != nil { // or only the link would be replaced
 		return err
 	}
+	if err := durable.RemoveDrafts(filepath.Dir(path), filepath.Base(path)); err != nil { // one may lack the passphrase
+		return err
+	}
 	return durable.Replace(path, durable.Secret, file)
 }
 

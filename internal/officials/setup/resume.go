@@ -3,20 +3,23 @@ package setup
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"referendum/internal/base/durable"
+	"referendum/internal/node/disklog"
+	"referendum/internal/node/replica"
 )
 
-// resume takes up a directory that an earlier [Write] of the same replacement has made, or was killed in making.
+// resume takes up a directory that an earlier [Write] of the same contents has made, or was killed in making.
 // It leaves one that is whole, and empties one that is not. It touches no directory with anything else
 // in it, such as the log of a replica that has run, so nothing is lost that would not be written again.
 func (d *Directory) resume(c Contents) (whole bool, _ error) {
 	entries, err := listDir(d.Path)
-	if !c.Replacement || err != nil { // Write says what is wrong with the path
+	if err != nil { // Write says what is wrong with the path
 		return false, nil
 	}
 	secrets := filepath.Join(d.Path, secretsName)
@@ -24,7 +27,7 @@ func (d *Directory) resume(c Contents) (whole bool, _ error) {
 		secrets: c.Secrets.Encode, d.ManifestFile(): c.Manifest.Encode,
 		AmendmentsFile(d.ManifestFile()): func() []byte { return c.Manifest.EncodeAmendments(c.Manifest.Amendments()...) },
 	}
-	if d.municipal() {
+	if d.municipal() && c.Roll != nil {
 		files[d.RollFile()] = c.Roll.Encode
 	}
 	if d.needsTowns() {
@@ -41,9 +44,12 @@ func (d *Directory) resume(c Contents) (whole bool, _ error) {
 			whole = whole || path == secrets // they come last
 		case slices.ContainsFunc(slices.Collect(maps.Keys(files)), isDraftOf):
 			drafts = append(drafts, path)
-		case path != d.DataDir() || !isEmptyDir(path):
+		case path != d.DataDir():
 			return false, nil
 		}
+	}
+	if isBegun, isComplete := d.compareData(c.Replacement); !isBegun || whole && (!isComplete || !c.Replacement && !c.Unfinished) {
+		return false, nil
 	}
 	if whole {
 		if _, err := Open(d.Path); err != nil { // somebody has taken files out of it
@@ -68,7 +74,30 @@ func hasBytes(path string, want []byte) bool {
 	return err == nil && bytes.Equal(got, want)
 }
 
-func isEmptyDir(path string) bool {
-	entries, err := os.ReadDir(path)
-	return err == nil && len(entries) == 0
+// compareData reports whether the data folder has no more than [Directory.makeData] writes, and whether it has all of that.
+// A new office's first start adds to it at once.
+func (d *Directory) compareData(replacement bool) (isBegun, isComplete bool) {
+	entries, err := os.ReadDir(d.DataDir())
+	if err != nil || len(entries) == 0 {
+		return err == nil || errors.Is(err, fs.ErrNotExist), replacement || d.Manifest.IsDoor(d.ID)
+	}
+	model, err := os.MkdirTemp("", "referendum-")
+	if err != nil {
+		return false, false
+	}
+	defer os.RemoveAll(model)
+	if replacement || replica.Init(disklog.Dir(model), d.Manifest, d.ID) != nil {
+		return false, false
+	}
+	files, err := os.ReadDir(model)
+	isComplete = err == nil && len(files) == len(entries)
+	for _, entry := range entries {
+		want, err := os.ReadFile(filepath.Join(model, entry.Name()))
+		info, statErr := entry.Info()
+		if err != nil || statErr != nil || info.Size() > int64(len(want)) || !hasBytes(filepath.Join(d.DataDir(), entry.Name()), want[:info.Size()]) {
+			return false, false
+		}
+		isComplete = isComplete && info.Size() == int64(len(want))
+	}
+	return true, isComplete
 }

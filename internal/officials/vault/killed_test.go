@@ -3,10 +3,12 @@ package vault
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"referendum/internal/base/durable/durabletest"
 	"referendum/internal/base/must"
 	"referendum/internal/officials/setup"
 )
@@ -121,4 +123,52 @@ func TestAKilledDestroyOfABackupCanBeRepeated(t *testing.T) {
 			t.Error("the tombstone passes for that of another vote")
 		}
 	}
+}
+
+func TestRelockAndDestroyCanBeStoppedAtEachWrite(t *testing.T) {
+	b, file := townsBackup(3)
+	before, successors := t.TempDir(), publicOf(keys[1:]...)
+	must.Do(os.WriteFile(filepath.Join(before, "backup"), file, 0o600))
+	must.Get(setup.Write(filepath.Join(before, "replica"), b.Contents(0)))
+	// leavesNone fails if any file has some bytes.
+	leavesNone := func(dir string, secret []byte) error {
+		return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, secret) {
+				return errors.New(path + " has the secret")
+			}
+			return err
+		})
+	}
+	t.Run("relock", func(t *testing.T) {
+		durabletest.EachStep(t, before, func(dir string) error {
+			if _, err := FinishErasing(dir + "/backup"); err != nil {
+				return err
+			}
+			return b.Relock(dir+"/backup", successors)
+		}, func(dir string) error {
+			locked, err := ReadLocked(dir + "/backup")
+			if err == nil {
+				_, err = locked.Open(keys[len(keys)-2:])
+			}
+			return errors.Join(err, leavesNone(dir, file))
+		})
+	})
+	t.Run("destroy", func(t *testing.T) {
+		durabletest.EachStep(t, before, func(dir string) error {
+			paths := []string{dir + "/backup", dir + "/replica"}
+			for _, path := range paths {
+				if _, err := FinishErasing(path); err != nil {
+					return err
+				}
+			}
+			_, copies, err := FindCopies(b.Manifest, paths)
+			for i := 0; err == nil && i < len(copies); i++ {
+				err = copies[i].Destroy()
+			}
+			return err
+		}, func(dir string) error {
+			_, err := os.Stat(dir + "/replica/secrets") // which keeps the signing key
+			return errors.Join(err, leavesNone(dir, file), leavesNone(dir, b.Secrets[0].Encode()))
+		})
+	})
 }
