@@ -33,7 +33,9 @@ const (
 	// fetchSilence is how long a replica may send nothing, and fetchLimit how long it may dawdle.
 	fetchSilence = 10 * time.Second
 	fetchLimit   = 10 * time.Minute
-	statusOK     = 200
+	// scoutAfter is how long a search may take before all the replicas that it may need are called side by side.
+	scoutAfter = time.Second
+	statusOK   = 200
 )
 
 type watchdogKey struct{}
@@ -149,6 +151,9 @@ func (c *count) askSlots(ctx context.Context, offices onWeb) {
 // It asks those above only if that office has no seal, or cannot pass on theirs.
 func findFailure(ctx context.Context, offices onWeb, office, referendum int) *int {
 	chain := api.NewChain(offices.manifest, office, referendum)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(scoutAfter, func() { offices.scout(ctx, chain.Offices, referendum) }).Stop()
 	if chain.Climb(ctx, offices, chain.Offices[:1]) != nil || !chain.Current || chain.Seals[0] == nil {
 		_ = chain.Climb(ctx, offices, chain.Offices[1:]) // silence shows no failure
 	}
@@ -237,7 +242,31 @@ func (w onWeb) reader(ctx context.Context, id federation.ReplicaID) api.Reader {
 	}}
 }
 
+// A scouting is the key under which onWeb.silent has a channel, which is closed when the call to that replica has ended.
+type scouting federation.ReplicaID
+
+// scout finds the silent replicas of some offices all at once, so that a search does not wait for one after the other.
+func (w onWeb) scout(ctx context.Context, offices []int, referendum int) {
+	for _, office := range offices {
+		for _, id := range replicasOf(w.manifest, office) {
+			ended := make(chan struct{})
+			w.silent.Store(scouting(id), ended)
+			go func() {
+				defer close(ended)
+				_, _ = w.fetch(ctx, id, api.ReferendumName(w.manifest, referendum, api.SealName)) // only a silence matters
+			}()
+		}
+	}
+}
+
 func (w onWeb) get(ctx context.Context, from federation.ReplicaID, name string) ([]byte, error) {
+	if ended, isCalled := w.silent.Load(scouting(from)); isCalled {
+		<-ended.(chan struct{})
+	}
+	return w.fetch(ctx, from, name)
+}
+
+func (w onWeb) fetch(ctx context.Context, from federation.ReplicaID, name string) ([]byte, error) {
 	silence := fmt.Errorf("%w: %w", api.ErrUnreachable, errSilent)
 	if _, silent := w.silent.Load(from); silent {
 		return nil, silence
