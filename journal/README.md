@@ -89,6 +89,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | --- | --- | --- |
 | [roofline](roofline.md) | How fast the job could be | Current |
 | [gate](gate.md) | Dropping dials under overload | Superseded in part: [window](window.md) replaced the window's tuning |
+| [broken-routes](broken-routes.md) | Storms in which single routes break for good, and when the lead moves for a stranded follower | Current |
 | [full-links](full-links.md) | Thrifty dials, lodging under overload, and floods without credentials | Superseded in part: [window](window.md) replaced the window's tuning |
 | [window](window.md) | Sizing the gate's window by how soon voters are served, so that noise cannot shut it | Current |
 | [brake](brake.md) | Cutting the load when links lose packets, so that an office recovers from a pile-up | Current |

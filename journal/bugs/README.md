@@ -159,6 +159,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A correction that was given up moved the deadline for the next](given-up-correction.md)
 - [Good cards were refused for how they were typed or saved](good-cards-were-refused.md)
 - [Nobody said that a guest must name its host again](guest-that-left-is-told-nothing.md)
+- [A candidate that reached two of four keepers never gave way](half-connected-candidate.md)
 - [Restarted replicas gave a head start to one that was away](head-start-after-a-failure.md)
 - [A restarted replica gave a head start to a peer that could not win](head-start-for-a-loser.md)
 - [The wallet still spoke for the office](held-by-the-wallets-word.md)
@@ -182,6 +183,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town's keepers destroyed their secrets before its notice was archived](keepers-destroy-loses-a-notice.md)
 - [A join without keys was refused as malformed](keyless-join-was-malformed.md)
 - [After a killed browser, a voter who had not voted read "Vote 2 is saved"](killed-browser-renumbers-votes.md)
+- [A killed `init` or `keygen` could not be repeated, and others left drafts of secrets](killed-commands-left-secrets.md)
 - [A second run did not finish a killed rebuild or relock](killed-rebuild-or-relock.md)
 - [A killed relock or destroy could still not be repeated](killed-relock-or-destroy-again.md)
 - [Behind a queue a leader sent its log to every keeper by itself](lagging-keepers-multiply-the-log.md)
@@ -217,6 +219,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader whose clocks had just leapt said that voting had closed](leapt-leader-says-closed.md)
 - [A rebuilt town took an order that lost its newest ballots](leave-out-after-a-restore.md)
 - [`leave-out` and the status said what was not so](leave-out-confirmed-what-was-not-so.md)
+- [An order to leave out a keeper needed a route to the leader](leave-out-needed-the-leader.md)
 - [`leave-out` of an empty keeper took effect, and exited with 1](leave-out-of-an-empty-keeper-fails.md)
 - [Only a town could be ordered to leave out a keeper](leave-out-only-at-towns.md)
 - [A line that leaves during a restart passes for an outage](leavers-pass-for-an-outage.md)
@@ -481,6 +484,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A replica that stopped could drop its last messages](stop-drops-its-last-messages.md)
 - [A run of 0.7.0 got another bundle after the upgrade](stored-bundle-judged-anew.md)
 - [A storm with a fixed seed ran in two ways](storm-ran-in-two-ways.md)
+- [Officials who reached two replicas got no answer while one had no route to the leader](stranded-follower-held-up-officials.md)
 - [A lying replica and a voter can cast a copy of a stranger's ballot](strangers-ballot-is-copied.md)
 - [A voter was blamed for a door that kept failing](strikes-for-a-failing-door.md)
 - [A stuck recount beat the officials' later word](stuck-recount-beat-a-later-word.md)

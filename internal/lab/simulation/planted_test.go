@@ -346,7 +346,7 @@ var plantedBugs = []struct {
 		"internal/node/boards/ledger.go", "l.checkOwn(board.Board) == nil", "(BUG || @)",
 	}}},
 	{"a restored office that asks no keeper who signs", "TestAnOldKeyLeavesNoKeeperOut", "--- FAIL", []patch{{
-		"internal/node/office/orders.go", "occasion == n.replica.Occasion()", "@ && (!BUG || n.replica.Status().Ready)",
+		"internal/node/office/leave_out.go", "occasion == n.replica.Occasion()", "@ && (!BUG || n.replica.Status().Ready)",
 	}}},
 	{"a return in a withdrawn vote", "TestAWithdrawnVoteTakesNoReturn", "M does not refuse it", []patch{{
 		"internal/node/office/returns.go", "box.WithdrawnIn().Has(lane)", "@ && !BUG",

@@ -75,8 +75,8 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"an examination ends unnoticed", "examine.go", "r.settled = false", "", "TestCutsAndKills"},
 	{"a read that hangs is not noticed", "raft.go", "r.watchReads()", "", "TestLeaderWhoseReadHangs"},
 	{"a twin does not give way", "tenure.go", "r.superseded = true", "", "TestTwinDoesNoHarm"},
-	{"a leader never hands over", "handover.go", "if successor == NoLeader {\n\t\treturn", "if successor < len(r.peers) {\n\t\treturn", "TestLeaderThatReachesNoKeeper"},
-	{"a leader hands over to anyone", "handover.go", " || p.reaches&needs != needs", " || needs == 0", "TestOfficeThatIsCutOffWhole"},
+	{"a leader never hands over", "handover.go", "case successor == NoLeader && uniter == NoLeader:", "case successor < len(r.peers):", "TestLeaderThatReachesNoKeeper"},
+	{"a leader hands over to anyone", "handover.go", " && p.reaches&needs == needs", " && needs != 0", "TestOfficeThatIsCutOffWhole"},
 	{"a dead process's message takes its place back", "peers.go", " && shown == p.issued", " && shown != 1", "TestDeadProcessWithAFastClock"},
 }
 

@@ -1,0 +1,37 @@
+# Lasting broken routes
+
+## The problem
+
+Earlier storms cut whole machines, and mended every cut within seconds. So they missed [stalls](bugs/broken-routes-held-every-count.md) that take only one or two routes which stay broken. The aim is that everything goes on while a majority of each office can reach each other and their clients.
+
+## The storms
+
+`TestLastingBrokenRoutes` takes a federation of two to nine offices, with three or five replicas each, through these steps: keys, voters, an order at each town, the close, the seals, a return at each town, the returns at the district, and the certificate. Each step must end within 45 s. A request has ended only when a majority has confirmed it. No voter may go unserved, and the usual promises are checked after every turn.
+
+Routes break before or during each step, and none is mended until the certificate is served. `world.Routes` first draws for each office a majority, its *core*. Routes within a core hold, and so do those from a core to one majority of each other office. Officials reach only the core. Each voter reaches some majority, not always the core. Any other route may break: in one direction, in both, or with a refusal that the sender hears of.
+
+## What they found
+
+| Seeds | Failed | Cause | What became of it |
+| --- | --- | --- | --- |
+| 1 to 100 | 2 | A candidate that reached too few keepers to win | [Fixed](bugs/half-connected-candidate.md). The 2 are those that this fix alone ended |
+| 1 to 100 | At least 3 | Routes broke before the offices had formed | Not fixed: see below |
+| 1 to 100 | At least 4 | The test wanted the seal from the core, and another majority had it | The test now asks as a reader does, for any majority. It also became stricter: one replica's confirmation of a request had been enough |
+| 1 to 200 | 23 | The leader had no route to a replica of the core | [Fixed](bugs/stranded-follower-held-up-officials.md) |
+
+## A stranded follower
+
+| Option | Of those 200 seeds, failed | Verdict |
+| --- | --- | --- |
+| Do nothing | 23 | |
+| Hand over whenever a follower could take a stranded replica in | 4, since offices above the towns waited for relays that they do not have | It broke `TestOneBadLinkUnseatsNobody`, rightly: a handover voids runs, and near the close it costs 24 s. The code is today's, with `isStranded` true of every replica that is not linked to the leader |
+| Hand over only if the stranded replica has an errand to pass on | 2 | A replica that has not applied the close refuses a return as early, and so never passed it on |
+| Hand over if it has any request that it cannot confirm | 0 | Taken |
+| Have peers forward the leader's messages | Not built | Links prove the sender only hop by hop. Each forwarded message would need a signature, and a liar could replay a dead leader's heartbeats |
+
+The successor must be in a majority whose members all hear each other. To count the peers that it hears is not enough with five replicas: the leader and its successor may each miss one, and only the one in such a majority can be needed.
+
+## What the storms leave out
+
+- **Starts.** The offices form before the first route breaks, and no replica restarts. A start must find out whether its disk is old, which takes whole keeper offices and not only majorities. A broken route counts there like a dead replica, so this is *restart-waits-for-witness-office*. To go on could lose ballots.
+- **Paths through a third machine.** If two offices are joined by only a single pair of replicas, nothing forwards between the rest.
