@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/officials/clerk"
 	"referendum/internal/officials/setup"
 	"referendum/record"
@@ -30,7 +32,7 @@ func worse(soFar, failure error) error {
 
 type extendCmd struct {
 	Office     string   `arg:"" help:"The office that stays open, with all beneath it."`
-	Referendum []string `required:"" placeholder:"ID" help:"The referendum. May be repeated."`
+	Referendum []string `required:"" placeholder:"ID" help:"The referendum, which takes the other two of its group along. May be repeated."`
 	Until      string   `required:"" placeholder:"TIME" help:"The voters' new deadline if the plan names a deadline, and otherwise the new closing time. Write it as in the plan: 2031-03-02T22:00:00 in the vote's time zone, or 2031-03-02T22:00:00+01:00."`
 	Paper      bool     `help:"Keep only the paper polls open. This also works after the online close, until they have closed."`
 	Reason     string   `required:"" placeholder:"TEXT" help:"Why, such as the court's order. It is published."`
@@ -47,6 +49,7 @@ func (c *extendCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Referendum = withTheirGroups(m, c.Referendum)
 	var documents []*record.Document
 	orders, err := readEach(c.Referendum, func(id string) (*record.Order, error) {
 		referendum, err := findReferendum(m, id)
@@ -69,6 +72,24 @@ func (c *extendCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.deliver(ctx, remote.NewClient(m, remote.ClientConfig{Official: true}), orders)
+}
+
+// withTheirGroups adds the other questions of each group that some ids name. Were one extended alone, the counts
+// of the others would come out meanwhile, and the late voters would have no say in which text is adopted.
+func withTheirGroups(m *federation.Manifest, ids []string) (all []string) {
+	for _, id := range ids {
+		named := []string{id}
+		if referendum, found := m.ReferendumIndex(id); found {
+			if group, _, grouped := m.GroupOf(referendum); grouped {
+				named = nil
+				for _, member := range group.Referenda() {
+					named = append(named, m.Referenda[member].ID)
+				}
+			}
+		}
+		all = append(all, slices.DeleteFunc(named, func(id string) bool { return slices.Contains(all, id) })...)
+	}
+	return all
 }
 
 // deliver sends all orders at once, so that none waits for a dead office while its referendum closes.

@@ -72,7 +72,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A result denied that voters who were kept out could have changed it](could-change-ignored-notices.md)
 - [A town that was counting could be recorded as failed](counting-town-recorded-as-failed.md)
 - [A door that was cut off gave tickets that no seal showed](cut-off-door-hid-its-voters.md)
-- [A follower that restarted without its uplink gave no receipts](follower-without-uplink-cost-the-spare.md)
 - [A follower that was cut off in a late final run stranded its voters](cut-off-follower-in-the-rerun.md)
 - [A leader that is cut off holds a slow voter until the final batch has gone](cut-off-leader-holds-a-slow-voter.md)
 - [A province that was cut off held its towns' returns](cut-off-province-held-returns.md)
@@ -119,6 +118,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension in overtime did not reach those in line](extension-in-overtime.md)
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
+- [Extensions split a group, and left wrong deadlines](extension-split-a-group.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A failed host's few ballots were opened in a void vote](failed-host-opened-ballots-of-a-void-vote.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
@@ -147,6 +147,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A flood shut voters out by claiming to be an official](flood-claims-to-be-an-official.md)
 - [A flood passed by naming credentials, or by not reading](flood-copies-the-roll.md)
 - [A voter said that a running replica was missing](follower-blames-a-running-replica.md)
+- [A follower that restarted without its uplink gave no receipts](follower-without-uplink-cost-the-spare.md)
 - [At the close, followers flooded their leader with openings](followers-flood-their-leader.md)
 - [A footer got a code, and ids were rounded](footers-and-rounded-ids.md)
 - [Another town's registration made a handler panic](foreign-cards-panic-the-handler.md)

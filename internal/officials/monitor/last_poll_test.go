@@ -58,3 +58,15 @@ func TestATotalThatWaitsForAWithdrawnTownSaysSo(t *testing.T) {
 	}, 2)
 	wantText(t, r.poll(t, nil).View(0), "is down, and its vote was withdrawn")
 }
+
+func TestNoCertificateIsUrgedAfterAWithdrawal(t *testing.T) {
+	for withdrawn, want := range map[bool]string{false: "referendum certify", true: "!referendum certify"} {
+		r := newReplicas(func(replica string, s *api.Status) bool {
+			if s.Referenda[0].Phase = api.Sealed; withdrawn && strings.HasPrefix(replica, "TOP") {
+				s.Referenda[0].WithdrawnAt = []string{"O-1"}
+			}
+			return true
+		}, 2)
+		wantText(t, r.poll(t, nil).View(0), want)
+	}
+}

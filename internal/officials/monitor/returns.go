@@ -110,11 +110,20 @@ func (s *Snapshot) returns(referendum, office int) *Returns {
 }
 
 const (
-	makeReturn   = "Count the paper ballots of each town that is named above, and hand them in with “referendum return”. If its office has failed, give --via."
-	countFew     = "The outcome of %s depends on the unopened ballots of %s. Count those, and hand them in with “referendum return --recount”."
-	certify      = "Check the result of %s, and run “referendum certify”."
-	certifyAgain = "Returns have come since %s was certified. They take effect only if you run “referendum certify” again."
+	makeReturn    = "Count the paper ballots of each town that is named above, and hand them in with “referendum return”. If its office has failed, give --via."
+	countFew      = "The outcome of %s depends on the unopened ballots of %s. Count those, and hand them in with “referendum return --recount”."
+	certify       = "Check the result of %s, and run “referendum certify”."
+	certifyOrRedo = "The vote on %s was withdrawn in some towns. Check its result: if that states an outcome, certify it, and otherwise hold the vote again."
+	certifyAgain  = "Returns have come since %s was certified. They take effect only if you run “referendum certify” again."
 )
+
+// lastStep is for a count that lacks nothing. The monitor sees no choices, so it cannot tell whether a withdrawal voids the outcome.
+func lastStep(p Progress) string {
+	if len(p.Office.Says(p.ID).WithdrawnAt) > 0 {
+		return certifyOrRedo
+	}
+	return certify
+}
 
 // paperSteps says what stands between the paper ballots and a certified result.
 func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
@@ -122,7 +131,7 @@ func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
 	for _, p := range referenda {
 		if p.Returns == nil {
 			if s.isCertifiable(p) {
-				steps = append(steps, Step{fmt.Sprintf(certify, p.ID), figure.FirstOf([]*Office{p.Office})})
+				steps = append(steps, Step{fmt.Sprintf(lastStep(p), p.ID), figure.FirstOf([]*Office{p.Office})})
 			}
 			continue
 		}
@@ -143,7 +152,7 @@ func (s *Snapshot) paperSteps(referenda []Progress) (steps []Step) {
 		case book.Later > 0:
 			add(p.Office, certifyAgain, p.ID)
 		case !book.Certified && len(p.Returns.Awaited)+len(p.Returns.Undelivered) == 0:
-			add(p.Office, certify, p.ID)
+			add(p.Office, lastStep(p), p.ID)
 		}
 	}
 	if len(owing) == 0 {

@@ -101,7 +101,7 @@ func (r *Result) timetable() *News {
 		willClose = slices.Insert(willClose, 0, say("time.deadline", r.m.DeadlineBefore(r.referendum, false, closes)))
 	}
 	if last.After(closes) {
-		willClose = append(willClose, say("time.extended", last))
+		willClose = append(willClose, say("time.extended", r.asOrdered(last)))
 	}
 	paper := r.lastPaperClose()
 	onPaper := r.paperLines(closes, last, paper)
@@ -114,7 +114,7 @@ func (r *Result) timetable() *News {
 	case r.Voting == Open:
 		return r.newNews(either(o.Stopped || !r.m.TakesVoters(), "news.stopped", "news.open"), append(willClose, say("news.noCount", time.Time{}))...)
 	case r.at.Before(last):
-		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), last))
+		return r.newNews("news.extended", say("time.due", closes), say(either(sure, "time.extended", "time.extended.atLeast"), r.asOrdered(last)))
 	case r.at.Before(paper):
 		return r.newNews("news.paperOpen", append(onPaper, say("news.noCount", time.Time{}))...)
 	}
@@ -128,6 +128,14 @@ func (r *Result) timetable() *News {
 	return news
 }
 
+// asOrdered returns the time that an extension of the online polls has named, which is the voters' deadline if the plan has one.
+func (r *Result) asOrdered(closes time.Time) time.Time {
+	if r.question().Firm {
+		return r.m.DeadlineBefore(r.referendum, false, closes)
+	}
+	return closes
+}
+
 // paperLines gives the office's own paper hours if they outlast its online close, and the last beneath it if those outlast
 // every online close. An office with children reports only the last, so its own are the plan's.
 func (r *Result) paperLines(closes, lastOnline, last time.Time) (lines []figure.Sentence) {
@@ -138,6 +146,9 @@ func (r *Result) paperLines(closes, lastOnline, last time.Time) (lines []figure.
 	}
 	if own.After(closes) {
 		if deadline := r.m.DeadlineBefore(r.referendum, true, own); !deadline.IsZero() {
+			if online := r.m.DeadlineBefore(r.referendum, false, closes); closes.After(r.Referendum.Closes) && online.After(deadline) {
+				deadline = online // an extension keeps the paper polls open at least as long
+			}
 			say("time.paperDeadline", deadline)
 		}
 		say("time.paper", own)

@@ -245,3 +245,21 @@ func TestNoOpeningOfAWithdrawnVoteIsAnnounced(t *testing.T) {
 	say(n, "TOP", api.ReferendumStatus{WithdrawnAt: []string{"O-0-0", "O-0-1", "O-1-0", "O-1-1"}})
 	wantWords(t, read(t, n, "TOP", results.Alone), "withdrawn", "!It opens on")
 }
+
+func TestAnOnlineExtensionMovesEveryDeadlineThatItPasses(t *testing.T) {
+	spec, closes := federationtest.Flat(40, 40), time.Now().Add(time.Hour).Truncate(time.Minute)
+	spec.Referenda = []federation.DraftReferendum{{
+		ID: "rail", Opens: closes.Add(-2 * time.Hour), Closes: closes, PaperCloses: closes.Add(2 * time.Hour), Deadlines: federation.Deadlines{Firm: true, PaperDeadline: closes},
+	}}
+	n, extended := publictest.Start(t, federationtest.New(spec)), closes.Add(time.Hour)
+	say(n, "M0", api.ReferendumStatus{Closes: extended})
+	say(n, "TOP", api.ReferendumStatus{Extended: map[string]time.Time{"M0": extended}})
+	for office, words := range map[string]string{"M0": "must be handed in by", "TOP": "extended in some places"} {
+		lines := read(t, n, office, results.Alone).News.Lines
+		if !slices.ContainsFunc(lines, func(s figure.Sentence) bool {
+			return strings.Contains(s.Words, words) && s.At.Equal(extended.Add(-n.Manifest.Mixing.LastCall))
+		}) {
+			t.Errorf("%s says %v", office, lines)
+		}
+	}
+}
