@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 
 	"referendum/record"
 	"referendum/shuffle"
@@ -18,6 +19,9 @@ const (
 	ClosingName = "closing"
 	// ClosedDir has, under each run, the closing and that run's range of its log.
 	ClosedDir = "closed/"
+	// ClosedTileDir has the tiles of the closing's log, under the names that they have in the directory "tile/" once there is a seal.
+	ClosedTileDir = ClosedDir + tileDir
+	tileDir       = "tile/"
 	// HeldDir has, under an office's id and a referendum's, the closing that a holder has recorded.
 	HeldDir = "held/"
 )
@@ -77,6 +81,18 @@ func (r Reader) openClosing(body []byte, office, referendum int) (*record.Closin
 		err = fmt.Errorf("%w: the closing is that of another office or referendum", record.ErrInconsistent)
 	}
 	return closing, err
+}
+
+// BeforeSeal returns a Reader that reads the tiles of a log which has a closing, and perhaps no seal yet.
+func (r Reader) BeforeSeal(referendum int) Reader {
+	get, sealed := r.Get, ReferendumName(r.Manifest, referendum, tileDir)
+	r.Get = func(name string, limit int) ([]byte, error) {
+		if tile, isTile := strings.CutPrefix(name, sealed); isTile {
+			name = ReferendumName(r.Manifest, referendum, ClosedTileDir+tile)
+		}
+		return get(name, limit)
+	}
+	return r
 }
 
 // A ClosedBatch is a run's range of a log that has a closing, and perhaps no seal yet.

@@ -14,7 +14,7 @@ import (
 
 // checkProofs verifies the encrypted ballots of the stretch's batches in one go, and
 // adds them up. It drops the batches from the first fault on.
-func (c *checkedStretch) checkProofs(opening *record.Opening) error {
+func (c *checkedStretch) checkProofs(keys *record.KeySet, referendum int) error {
 	var ballots []elgamal.Ballot
 	var batches, entries []int // of each
 	for n, batch := range c.batches {
@@ -31,16 +31,16 @@ func (c *checkedStretch) checkProofs(opening *record.Opening) error {
 	if ballots == nil {
 		return nil
 	}
-	if opening == nil {
+	if keys == nil {
 		return fault(0, "the log has a ballot, and the seal names no closing")
 	}
 	for n, batch := range c.batches {
-		if batch.keySet != opening.Keys.Hash() {
+		if batch.keySet != keys.Hash() {
 			c.batches = c.batches[:n]
 			return api.EntryError{Index: batch.Entry, Err: invalid("the run's roster names other keys than the closing")}
 		}
 	}
-	sum, bad := opening.Keys.Key(opening.Closing.Referendum).Verify(ballots)
+	sum, bad := keys.Key(referendum).Verify(ballots)
 	if bad != nil {
 		return fault(bad[0], "the ballot's proof is false")
 	}
@@ -65,13 +65,21 @@ func (c *recount) addSum(sum elgamal.Sum) (err error) {
 	return err
 }
 
+// checkSum makes sure that a closing's sum is that of the whole log.
+func (c *recount) checkSum(closing *record.Closing) error {
+	if !bytes.Equal(c.sum, closing.Sum) || closing.Saved != uint64(len(c.tokens)) {
+		return invalid("the closing's sum is false: it is not that of the log's %d ballots", len(c.tokens))
+	}
+	return nil
+}
+
 // decrypt takes the opening's counts, if its sum is that of the whole log.
 func (c *recount) decrypt() error {
 	if c.opening == nil {
 		return nil
 	}
-	if closing := c.opening.Closing; !bytes.Equal(c.sum, closing.Sum) || closing.Saved != uint64(len(c.tokens)) {
-		return invalid("the closing's sum is false: it is not that of the log's %d ballots", len(c.tokens))
+	if err := c.checkSum(c.opening.Closing); err != nil {
+		return err
 	}
 	counted := c.opening.Count(c.seal)
 	c.tally.Counts, c.tally.NoAnswer = counted.Counts, counted.NoAnswer

@@ -26,7 +26,11 @@ func (o *municipal) checkLog(ctx context.Context, seal *record.SignedSeal) error
 		return err
 	}
 	o.checkHolders(ctx, opening)
-	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(ctx, seal.Referendum, opening, lane, s) }
+	var keys *record.KeySet
+	if opening != nil {
+		keys = opening.Keys
+	}
+	check := func(s stretch) (checkedStretch, error) { return o.checkStretch(seal.Referendum, keys, lane, s) }
 
 	count := newRecount(o.manifest, o.roll, seal.Seal, opening)
 	for checked, fault := range inOrder(o.width, log, check) {
@@ -68,12 +72,13 @@ type checkedStretch struct {
 	orders  []*record.Order // the tail's first entries, opened
 }
 
-func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *record.Opening, lane *lodging.Lane, s stretch) (c checkedStretch, err error) {
-	c.batches, err = o.checkGroups(ctx, referendum, s.groups)
-	if err := cmp.Or(c.checkProofs(opening), err); err != nil {
+// checkStretch takes no keys if the log has no closing, and no lane if it may have no mixed batch.
+func (o *checker) checkStretch(referendum int, keys *record.KeySet, lane *lodging.Lane, s stretch) (c checkedStretch, err error) {
+	c.batches, err = o.checkGroups(referendum, s.groups)
+	if err := cmp.Or(c.checkProofs(keys, referendum), err); err != nil {
 		return c, err
 	}
-	if c.mixes, err = o.checkMixes(ctx, lane, s.mixed); err != nil {
+	if c.mixes, err = o.checkMixes(lane, s.mixed); err != nil {
 		return c, err
 	}
 	if c.orders, err = o.checkTail(&s.tail); err == nil {
@@ -83,25 +88,13 @@ func (o *municipal) checkStretch(ctx context.Context, referendum int, opening *r
 }
 
 func (o *municipal) countStretch(count *recount, c checkedStretch) error {
-	for _, batch := range c.batches {
-		if err := count.add(batch); err != nil {
-			return err
-		}
-		o.count(batch)
+	for _, order := range c.orders {
+		o.checkSigners(place{o.office, noReferendum}, &order.Document)
 	}
-	if err := count.addSum(c.sum); err != nil {
+	if err := count.addStretch(c, o.count); err != nil {
 		return err
-	}
-	for _, mix := range c.mixes {
-		if err := count.addMix(mix); err != nil {
-			return err
-		}
-		o.count(mix.Batch)
 	}
 	o.advance(len(c.tail.entries))
-	if err := count.addTail(&c.tail, c.orders); err != nil {
-		return err
-	}
 	for i := 0; o.options.Order != nil && i < len(c.orders); i++ {
 		o.options.Order(c.orders[i])
 	}

@@ -26,12 +26,12 @@ type checkedMix struct {
 }
 
 // checkMixes returns the mixed batches before the first fault, and that fault.
-func (o *municipal) checkMixes(ctx context.Context, lane *lodging.Lane, groups []*group) (mixes []checkedMix, _ error) {
+func (o *checker) checkMixes(lane *lodging.Lane, groups []*group) (mixes []checkedMix, _ error) {
 	for _, g := range groups {
 		if lane == nil {
 			return nil, g.at(0, invalid("the log has a mixed batch, and the seal counts no lodgement"))
 		}
-		mix, err := o.checkMix(ctx, lane, g)
+		mix, err := o.checkMix(lane, g)
 		if err != nil {
 			return mixes, err
 		}
@@ -41,8 +41,8 @@ func (o *municipal) checkMixes(ctx context.Context, lane *lodging.Lane, groups [
 }
 
 // checkMix checks all that a mixed batch and its ballots can show by themselves.
-func (o *municipal) checkMix(ctx context.Context, lane *lodging.Lane, g *group) (checkedMix, error) {
-	encoded, err := read(ctx, o.walker, o.office, func(r api.Reader) ([]byte, error) { return r.Transcript(g.batch) })
+func (o *checker) checkMix(lane *lodging.Lane, g *group) (checkedMix, error) {
+	encoded, err := o.transcript(g.batch)
 	if err != nil {
 		return checkedMix{}, g.at(0, err)
 	}
@@ -100,8 +100,8 @@ func (c *recount) addMix(mix checkedMix) error {
 	if err := record.CheckNext(mix.transcript, mixed, c.opened); err != nil {
 		return api.EntryError{Index: mix.Entry, Err: invalidError{err}}
 	}
-	// Members work out from the seal which batch is theirs, so no other cut will do.
-	if due := lodging.NextCut(c.manifest.Mixing, total-mixed, true); len(mix.Members) != due {
+	// Members work out from the seal which batch is theirs, so no other cut will do. A log that has no seal yet gives no total.
+	if due := lodging.NextCut(c.manifest.Mixing, total-mixed, true); total > 0 && len(mix.Members) != due {
 		return api.EntryError{Index: mix.Entry, Err: invalid("the batch has %d lodgements, where the seal's %d make it %d", len(mix.Members), total, due)}
 	}
 	if err := c.add(mix.Batch); err != nil {
@@ -117,17 +117,14 @@ func (c *recount) addMix(mix checkedMix) error {
 	return c.addSum(mix.sum)
 }
 
-// finishPool makes sure that the token of each omitted ballot counts where the batch's
+// checkOmissions makes sure that the token of each omitted ballot counts where the batch's
 // members look for it: in that batch, or in one that it names.
-func (c *recount) finishPool() error {
+func (c *recount) checkOmissions() error {
 	for _, o := range c.omissions {
 		batch, counted := c.tokens.Batch(o.ballot.Token)
 		if !counted || c.runs[batch] != o.ballot.Run && !slices.Contains(o.earlier, c.runs[batch]) {
 			return api.EntryError{Index: o.entry, Err: invalid("the mixed batch leaves out a true ballot, and names no batch that has its token")}
 		}
-	}
-	if got, want := c.tally, c.seal.Tally; got.Lodged != want.Lodged || got.Spoilt != want.Spoilt {
-		return invalid("the seal says %d ballots lodged and %d spoilt, but the log holds %d and %d", want.Lodged, want.Spoilt, got.Lodged, got.Spoilt)
 	}
 	return nil
 }

@@ -17,11 +17,19 @@ import (
 // A municipal is the audit of one municipal office.
 type municipal struct {
 	auditor
-	office int
-	width  int // jobs at once
-	roll   *federation.Roll
+	*checker
+	width int // jobs at once
 
 	commitments []byte // to the towns of a shared box's keys, once they have been read
+}
+
+// A checker makes the checks for which one stretch of a town's log is enough. It is safe for concurrent use.
+type checker struct {
+	manifest *federation.Manifest
+	office   int
+	roll     *federation.Roll
+	// transcript returns that of a batch, with the hash that the batch names.
+	transcript func(*record.Batch) ([]byte, error)
 
 	// runs remembers the transcripts that serve more than one referendum, so
 	// that each is read and checked once. It maps their hashes to *checkedRun.
@@ -57,11 +65,18 @@ func (a auditor) visitMunicipal(ctx context.Context, office, width int) {
 	}
 	roll, err := read(ctx, a.walker, office, api.Reader.Roll)
 	if judge(err); err == nil {
-		(&municipal{auditor: a, office: office, width: width, roll: roll}).checkLogs(ctx, seals)
+		(&municipal{auditor: a, checker: a.newChecker(ctx, office, roll), width: width}).checkLogs(ctx, seals)
 	}
 	if err == nil || !running {
 		judge(a.checkBlame(ctx, office, width))
 	}
+}
+
+// newChecker returns one that reads its transcripts from the source.
+func (w *walker) newChecker(ctx context.Context, office int, roll *federation.Roll) *checker {
+	return &checker{manifest: w.manifest, office: office, roll: roll, transcript: func(batch *record.Batch) ([]byte, error) {
+		return read(ctx, w, office, func(r api.Reader) ([]byte, error) { return r.Transcript(batch) })
+	}}
 }
 
 func (o *municipal) checkLogs(ctx context.Context, seals []*record.SignedSeal) {
@@ -93,11 +108,11 @@ var (
 
 // checkGroups returns the batches before the first fault, and that fault. All
 // their signatures are verified in one go, since a longer equation is cheaper.
-func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*group) (batches []Batch, _ error) {
+func (o *checker) checkGroups(referendum int, groups []*group) (batches []Batch, _ error) {
 	var signatures sig.Batch
 	var checked []checkedGroup
 	for _, g := range groups {
-		c, err := o.checkGroup(ctx, referendum, g, &signatures)
+		c, err := o.checkGroup(referendum, g, &signatures)
 		c.end, c.fault = signatures.Len(), err
 		if checked = append(checked, c); err != nil {
 			break
@@ -126,8 +141,8 @@ func (o *municipal) checkGroups(ctx context.Context, referendum int, groups []*g
 
 // checkGroup checks all that a batch and its ballots can show by themselves. It
 // leaves the signatures to the caller.
-func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group, signatures *sig.Batch) (checkedGroup, error) {
-	run, err := o.checkTranscript(ctx, g.batch, signatures)
+func (o *checker) checkGroup(referendum int, g *group, signatures *sig.Batch) (checkedGroup, error) {
+	run, err := o.checkTranscript(g.batch, signatures)
 	c := checkedGroup{group: g, run: run, ballotsFrom: signatures.Len()}
 	switch {
 	case err != nil:
@@ -140,11 +155,11 @@ func (o *municipal) checkGroup(ctx context.Context, referendum int, g *group, si
 
 // checkTranscript redoes the run of a batch. That shows its members to be on
 // the roll and no fewer than the floor. It leaves their signatures to the caller.
-func (o *municipal) checkTranscript(ctx context.Context, batch *record.Batch, signatures *sig.Batch) (*checkedRun, error) {
+func (o *checker) checkTranscript(batch *record.Batch, signatures *sig.Batch) (*checkedRun, error) {
 	if run, known := o.runs.Load(batch.Transcript); known {
 		return run.(*checkedRun), nil
 	}
-	encoded, err := read(ctx, o.walker, o.office, func(r api.Reader) ([]byte, error) { return r.Transcript(batch) })
+	encoded, err := o.transcript(batch)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +178,7 @@ func hashPolynomial(p shuffle.Polynomial) merkle.Hash { return sha256.Sum256(p.A
 
 // checkBallots makes sure that each ballot has a token of its batch. They must
 // ascend, so no token stands twice in it. It leaves proofs and signatures to the caller.
-func (o *municipal) checkBallots(referendum int, g *group, signatures *sig.Batch) error {
+func (o *checker) checkBallots(referendum int, g *group, signatures *sig.Batch) error {
 	for i := range g.ballots {
 		ballot := &g.ballots[i]
 		err := ballot.CheckForm(o.manifest, o.office)

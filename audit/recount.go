@@ -65,15 +65,43 @@ func (c *recount) add(b Batch) error {
 	return nil
 }
 
-// finish makes the checks that need the whole log.
-func (c *recount) finish() error {
+// addStretch counts the next stretch, and calls passed with each of its batches.
+func (c *recount) addStretch(s checkedStretch, passed func(Batch)) error {
+	for _, batch := range s.batches {
+		if err := c.add(batch); err != nil {
+			return err
+		}
+		passed(batch)
+	}
+	if err := c.addSum(s.sum); err != nil {
+		return err
+	}
+	for _, mix := range s.mixes {
+		if err := c.addMix(mix); err != nil {
+			return err
+		}
+		passed(mix.Batch)
+	}
+	return c.addTail(&s.tail, s.orders)
+}
+
+// checkWhole makes the checks that need the whole log, and nothing else.
+func (c *recount) checkWhole() error {
 	for place, served := range c.served {
 		if served && !c.entitlements.Entitled(place) {
 			return invalid("credential %d of the roll has a token, but it was cancelled or is of the reserve and was never issued", place)
 		}
 	}
-	if err := c.finishPool(); err != nil {
+	return c.checkOmissions()
+}
+
+// finish checks the whole log, and holds it against its seal.
+func (c *recount) finish() error {
+	if err := c.checkWhole(); err != nil {
 		return err
+	}
+	if got, want := c.tally, c.seal.Tally; got.Lodged != want.Lodged || got.Spoilt != want.Spoilt {
+		return invalid("the seal says %d ballots lodged and %d spoilt, but the log holds %d and %d", want.Lodged, want.Spoilt, got.Lodged, got.Spoilt)
 	}
 	if err := c.decrypt(); err != nil {
 		return err

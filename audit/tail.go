@@ -19,7 +19,7 @@ type tail struct {
 }
 
 // checkTail verifies the signatures of a tail, and returns its opened orders.
-func (o *municipal) checkTail(t *tail) (orders []*record.Order, _ error) {
+func (o *checker) checkTail(t *tail) (orders []*record.Order, _ error) {
 	var signatures sig.Batch
 	for i, entry := range t.entries {
 		if q := entry.Request; q != nil {
@@ -30,7 +30,6 @@ func (o *municipal) checkTail(t *tail) (orders []*record.Order, _ error) {
 		if err != nil {
 			return nil, t.at(i, err)
 		}
-		o.checkSigners(place{o.office, noReferendum}, &order.Document)
 		orders = append(orders, order)
 	}
 	if bad := signatures.Verify(); bad != nil {

@@ -235,8 +235,7 @@ func (w *walker) update(change func(*Report)) {
 	change(&w.report)
 }
 
-// readLog returns a sealed log's opening, which is nil if its seal names no closing, and
-// its entries. Bundles are fetched side by side, and cut into stretches in order.
+// readLog returns a sealed log's opening, which is nil if its seal names no closing, and its entries.
 func (w *walker) readLog(ctx context.Context, seal *record.Seal, width int) (opening *record.Opening, _ iter.Seq2[stretch, error], err error) {
 	_, err = read(ctx, w, seal.Office, func(r api.Reader) ([]byte, error) { return r.Checkpoint(seal) })
 	if errors.Is(err, errNoFile) { // the seal has the same root, so its absence must not hide a fault in the log
@@ -249,11 +248,17 @@ func (w *walker) readLog(ctx context.Context, seal *record.Seal, width int) (ope
 	if err != nil {
 		return nil, nil, err
 	}
+	log, err := w.readStretches(ctx, seal, width)
+	return opening, log, err
+}
+
+// readStretches fetches a log's bundles side by side, and cuts them into stretches in order. Of the seal it needs only the size and the root.
+func (w *walker) readStretches(ctx context.Context, seal *record.Seal, width int) (iter.Seq2[stretch, error], error) {
 	outline, err := read(ctx, w, seal.Office, func(r api.Reader) (*api.Outline, error) { return r.Outline(seal) })
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return opening, stretches(inOrder(width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
+	return stretches(inOrder(width/2+1, upTo(outline.Bundles()), func(n int) ([][]byte, error) {
 		return read(ctx, w, seal.Office, func(r api.Reader) ([][]byte, error) { return r.Bundle(outline, n) })
 	})), nil
 }

@@ -230,14 +230,36 @@ func (r *Roll) Key(index int) sig.PublicKey { return r.keys[index] }
 // CheckRoll returns an error unless roll is the one frozen for an office.
 func (m *Manifest) CheckRoll(office int, roll *Roll) error {
 	o := &m.Offices[office]
-	sections := o.sections
-	if len(sections) == 0 {
-		sections = []Section{{Headcount: o.headcount()}}
-	}
-	sameSize := func(s Section, division Headcount) bool { return s.Headcount == division }
-	sameSizes := slices.EqualFunc(sections, roll.divisions, sameSize) && uint64(roll.testCodes) == o.TestCodes
+	sameSizes := slices.Equal(o.divisions(), roll.divisions) && uint64(roll.testCodes) == o.TestCodes
 	if !o.Municipal() || !sameSizes || roll.Root() != o.RollRoot {
 		return fmt.Errorf("this is not the roll that the manifest holds for %s", o.ID)
 	}
 	return nil
+}
+
+// divisions returns the sizes of those in the office's roll.
+func (o *Office) divisions() (sizes []Headcount) {
+	if len(o.sections) == 0 {
+		return []Headcount{o.headcount()}
+	}
+	for _, s := range o.sections {
+		sizes = append(sizes, s.Headcount)
+	}
+	return sizes
+}
+
+// RollOf returns the roll that is frozen for an office, given its keys in their order. It keeps the slice.
+func (m *Manifest) RollOf(office int, keys []sig.PublicKey) (*Roll, error) {
+	o := &m.Offices[office]
+	if uint64(len(keys)) != o.RollSize() {
+		return nil, fmt.Errorf("the roll of %s has %d keys, and not %d", o.ID, o.RollSize(), len(keys))
+	}
+	roll := &Roll{keys: keys, testCodes: int(o.TestCodes)}
+	for _, d := range o.divisions() {
+		roll.addDivision(d.Voters, d.Reserve)
+	}
+	if _, err := roll.finish(); err != nil {
+		return nil, err
+	}
+	return roll, m.CheckRoll(office, roll)
 }

@@ -95,6 +95,27 @@ func (l *SealedLog) Tile(t tlog.Tile) ([]byte, error) {
 	return tile, nil
 }
 
+// BundleRange returns where an entry bundle begins and ends in a log of some size.
+func BundleRange(size, n int) (first, end int) { return n * TileWidth, min((n+1)*TileWidth, size) }
+
+// AppendBundle appends an entry bundle that the log has, and then the multiproof of its entries. The error is that of a [Fetch].
+func (l *SealedLog) AppendBundle(b []byte, n int) ([]byte, error) {
+	first, end := BundleRange(l.tree.Len(), n)
+	b, err := l.appendEntries(b, first, end)
+	if err != nil {
+		return nil, err
+	}
+	return l.tree.AppendRangeProof(b, first, end), nil
+}
+
+// RunsIn returns the runs whose batch entries are in an entry bundle.
+func (l *SealedLog) RunsIn(n int) []shuffle.RunID {
+	first, end := BundleRange(l.tree.Len(), n)
+	from, _ := slices.BinarySearch(l.starts, first)
+	to, _ := slices.BinarySearch(l.starts, end)
+	return l.runs[from:to:to]
+}
+
 // locate returns the lane of an entry before the tail, and the entry's place among its ballots, or -1 for its batch.
 func (l *SealedLog) locate(index int) (_ *lane, at int) {
 	next, _ := slices.BinarySearch(l.starts, index+1)

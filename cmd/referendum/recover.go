@@ -138,6 +138,9 @@ func (c *recoverCmd) decrypt(ctx context.Context, client *remote.Client, found *
 	if err != nil {
 		return err
 	}
+	if err := found.Audit(ctx, client); err != nil { // the time limit is not for a city's whole log
+		return fmt.Errorf("%s: %w", c.Office, err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	seal, err := found.Recover(ctx, client, backup)

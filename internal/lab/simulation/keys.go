@@ -21,13 +21,14 @@ var (
 
 // keyPromises is what has been published of keys, and given away of their secrets.
 type keyPromises struct {
-	sets   map[int]*record.KeySet
-	served map[*world.Machine]*byte // the encoding last checked
-	shares map[place][]byte
+	sets    map[int]*record.KeySet
+	served  map[*world.Machine]*byte // the encoding last checked
+	shares  map[place][]byte
+	audited map[place][]byte // the closings' hashes
 }
 
 func newKeyPromises() keyPromises {
-	return keyPromises{sets: map[int]*record.KeySet{}, served: map[*world.Machine]*byte{}, shares: map[place][]byte{}}
+	return keyPromises{sets: map[int]*record.KeySet{}, served: map[*world.Machine]*byte{}, shares: map[place][]byte{}, audited: map[place][]byte{}}
 }
 
 // Keys returns the key set that an office has published, or nil.
@@ -48,20 +49,24 @@ func (s *Simulation) CheckKeys(m *world.Machine) {
 	}
 }
 
-// checkShare relies on every holder making the same bytes of the same closing.
+// checkShare relies on every holder making the same bytes of the same closing. A holder audits a log only when nothing else
+// stands in the way of its share. So that counts as a share too, and the rules are tested even by a liar who has no log to show.
 func (s *Simulation) checkShare(e world.Event) {
 	if e.Kind != world.Sent || e.Message != host.KindFromHolder {
 		return
 	}
 	answer, err := holder.ParseMessage(e.Body)
-	if err != nil || answer.Topic != holder.Share {
+	if err != nil || answer.Topic != holder.Share && answer.Topic != holder.LogPiece {
 		return
 	}
-	at := place{e.Peer.Office, answer.Referendum}
-	if first := s.keys.shares[at]; first != nil && !bytes.Equal(first, answer.Body) {
+	at, given, named := place{e.Peer.Office, answer.Referendum}, s.keys.shares, answer.Body
+	if answer.Topic == holder.LogPiece {
+		given, named = s.keys.audited, answer.Body[:len(holder.Want{}.Closing)]
+	}
+	if first := given[at]; first != nil && !bytes.Equal(first, named) {
 		s.violate(ErrSecondSum, "%+v, from %s", at, s.Manifest.ReplicaName(e.Machine))
 	}
-	if s.keys.shares[at] = answer.Body; s.Wall().Before(s.Manifest.Referenda[at.referendum].LastPoll()) {
+	if given[at] = named; s.Wall().Before(s.Manifest.Referenda[at.referendum].LastPoll()) {
 		s.violate(ErrEarlyShare, "%+v", at)
 	}
 }

@@ -14,7 +14,9 @@ import (
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/merkle"
 	"referendum/record"
+	"referendum/record/recordtest"
 	"referendum/voter"
 	"referendum/wire"
 )
@@ -31,12 +33,15 @@ type forger struct {
 	records  map[federation.ReplicaID][]federation.Statement
 	forged   [][]byte // the hashes of its closings
 	refusals int      // answers that name another closing, since it began to ask
-	shares   int
+	// shares also counts each audit of a forged closing, which only a false log keeps from being a share. given has the shares alone.
+	shares, given int
+	logs          map[merkle.Hash]forgedLog // by closing
 }
 
 // newForger must be called before the first step.
 func newForger(s *simulation.Simulation) *forger {
 	f := &forger{s: s, hosts: map[federation.ReplicaID]host.Host{}, records: map[federation.ReplicaID][]federation.Statement{}}
+	f.logs = map[merkle.Hash]forgedLog{}
 	s.WrapHost = func(id federation.ReplicaID, h host.Host) host.Host {
 		if id.Office != leaf {
 			return h
@@ -49,6 +54,9 @@ func newForger(s *simulation.Simulation) *forger {
 		case e.Kind != world.Sent || e.Message != host.KindFromHolder:
 		case m.Topic == holding.Share:
 			f.shares++
+			f.given++
+		case m.Topic == holding.RollPiece || m.Topic == holding.LogPiece:
+			f.serve(e, m)
 		case m.Topic == holding.Record:
 			signed := federation.ReadStatement(wire.NewReader(m.Body))
 			isSigned := func(body []byte) bool { return bytes.Equal(body, signed.Body) }
@@ -74,17 +82,28 @@ func (h mutedHost) Send(to federation.ReplicaID, kind host.Kind, body []byte) {
 	}
 }
 
-// closingOf signs the sum of some voters' ballots.
+// closingOf signs the sum of some voters' ballots. If they are all of runs, it has a log to show for it, which leaves out all others.
 func (f *forger) closingOf(voters []*simulation.Voter) *record.Closing {
+	if log, isWhole := f.logOf(voters); isWhole {
+		return f.show(log, recordtest.Closing(log.SealedLog))
+	}
+	return f.sign(record.Closing{Size: uint64(len(voters)) + 1, Saved: uint64(len(voters)), Sum: f.sumOf(voters)})
+}
+
+func (f *forger) sumOf(voters []*simulation.Voter) elgamal.Sum {
 	var sums []elgamal.Sum
 	for _, v := range voters {
 		sums = append(sums, f.ballotOf(v.Results[0]).Sum())
 	}
-	c := &record.Closing{Keys: f.s.Keys(leaf).Hash(), Size: uint64(len(sums)) + 1, Saved: uint64(len(sums)), Sum: must.Get(elgamal.Add(sums...))}
+	return must.Get(elgamal.Add(sums...))
+}
+
+func (f *forger) sign(c record.Closing) *record.Closing {
+	c.Office, c.Keys = leaf, f.s.Keys(leaf).Hash()
 	c.Signatures = f.s.Federation.Majority(leaf, record.PurposeClosing, c.Body()).Signatures
 	hash := c.Hash(f.s.Manifest)
 	f.forged = append(f.forged, hash[:])
-	return c
+	return &c
 }
 
 func (f *forger) ballotOf(saved voter.Result) elgamal.Ballot {

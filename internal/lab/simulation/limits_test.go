@@ -39,17 +39,3 @@ func TestAnOfficeAndAHolderReadNoChoice(t *testing.T) {
 		t.Error("they know the victim's choice")
 	}
 }
-
-// The office signs one voter's ballot as the sum of its log.
-func TestHoldersOpenNoFalseClosing(t *testing.T) {
-	known.Bug(t, "false-closing", "have given their share of one voter's ballot")
-	t.Parallel()
-	s := newHeldVote(t)
-	f := newForger(s)
-	f.muted = true
-	passUntil(s, heldCloses)
-	f.keepBegging(f.closingOf(s.Voters[:1]))
-	if s.Pass(5 * time.Second); f.shares > 0 {
-		t.Error("the holders have given their share of one voter's ballot")
-	}
-}

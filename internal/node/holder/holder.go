@@ -1,6 +1,6 @@
 // Package holder is what every replica does for the offices whose keys its own
 // office holds: it deals and confirms, records and mixes batches of lodgements,
-// records one closing, and gives the share. A town with six keepers has all of them
+// records one closing, audits its log, and gives the share. A town with six keepers has all of them
 // record, so this package also runs at keepers that hold no key, and does only that there.
 //
 // A holder repeats nothing, since the office asks until it has what it needs. It stores
@@ -62,6 +62,10 @@ type Holder struct {
 	lodgers      map[int]*dense.Set[sig.PublicKey] // by office
 	batchBacklog proposer.Backlog[sig.Digest]
 	tasks        tasks
+
+	inspections map[int]*inspection // by office
+	verdicts    map[subject]verdict
+	checks      checks
 }
 
 type subject struct{ office, referendum int }
@@ -78,6 +82,8 @@ func New(c Config) *Holder {
 		lodgers:      map[int]*dense.Set[sig.PublicKey]{},
 		batchBacklog: proposer.Backlog[sig.Digest]{Host: c.Host, Self: c.Signer.ID(), Propose: c.Propose},
 		tasks:        tasks{c.Host, map[source][]*task{}},
+
+		inspections: map[int]*inspection{}, verdicts: map[subject]verdict{}, checks: checks{host: c.Host},
 	}
 }
 
@@ -104,6 +110,10 @@ func (h *Holder) Peer(from federation.ReplicaID, raw []byte) {
 	case Mix:
 		q.Body = h.withKeys(from, q.Body)
 		h.askedToMix(from, q)
+	case RollPiece, LogPiece:
+		if in := h.inspections[from.Office]; in != nil {
+			err = in.take(from, q)
+		}
 	case Share:
 		err = h.share(from, q.Body)
 	case AnotherShare:
@@ -172,16 +182,27 @@ func (h *Holder) tell(s subject) {
 	delete(h.askers, s)
 }
 
-// share needs nothing of the log, since the warrant and the all-clear are proof enough. So a lone
-// replica can give it, and so can a holder that was in the minority.
+// share takes a warrant. It writes nothing to the log, since the warrant, the all-clear and the replica's own audit
+// are proof enough. So a lone replica can give the share, and so can a holder that was in the minority.
 func (h *Holder) share(from federation.ReplicaID, warrant []byte) error {
 	w, err := record.OpenWarrant(h.m, warrant, h.Memo)
 	if err != nil || w.Recovered || w.Closing.Office != from.Office {
 		return err
 	}
 	h.warrants[from] = w
+	return h.shareOnceAudited(from, w)
+}
+
+// shareOnceAudited is the only place where a share is made.
+func (h *Holder) shareOnceAudited(from federation.ReplicaID, w *record.Warrant) error {
 	if h.Embargoed(w.Closing.Referendum) {
 		return errors.New("it asks for a share, and has not shown that all polls of the district have closed")
+	}
+	if v := h.verdicts[subject{from.Office, w.Closing.Referendum}]; v.passed != w.Closing.Hash(h.m) {
+		if h.Host.Now() >= v.retryAt {
+			h.inspection(from.Office).ask(from, w)
+		}
+		return nil
 	}
 	share, err := w.Share(h.self, h.Secrets)
 	if err == nil {

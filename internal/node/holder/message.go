@@ -31,6 +31,10 @@ const (
 	Fetch   Topic = 10 // that id; Batch
 
 	LastBatches Topic = 11 // nothing; the ids of the last batches that the replica's log has
+
+	// A holder answers a warrant with these two, until it has audited the log. They ask for pieces, as a [Want] does, and the office sends each under the same topic.
+	RollPiece Topic = 12
+	LogPiece  Topic = 13
 )
 
 // Offices returns those that a town may ask about the topic: its recorders for a record, and otherwise its holders.

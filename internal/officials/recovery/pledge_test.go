@@ -7,12 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"referendum/elgamal"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/known"
 	"referendum/internal/officials/recovery"
-	"referendum/record"
-	"referendum/record/recordtest"
 )
 
 // No holder has a record, and the office shows each run another list.
@@ -29,10 +26,13 @@ func TestNoSecondListIsMixed(t *testing.T) {
 	}
 }
 
-// decrypts reports whether officials who work in a folder go on to hand over their share of a sum of so many ballots.
-func (s stuckTown) decrypts(t *testing.T, folder string, saved uint64) bool {
-	closing := recordtest.Warrant(s.Federation, s.keys, record.Closing{Size: saved + 1, Saved: saved, Sum: elgamal.EmptySum(4)}).Closing
+// decrypts reports whether officials who work in a folder go on to hand over their share of the sum of a true run of so many voters.
+func (s stuckTown) decrypts(t *testing.T, folder string, saved int) bool {
+	closing := closeWithRun(s.network, s.keys, saved, saved)
 	found := recovery.Case{Keys: s.keys, Closing: closing, AllClear: allClear(s.Federation, s.Manifest.Top), Folders: []string{folder}}
+	if err := found.Audit(t.Context(), s.network.Client()); err != nil {
+		t.Fatal(err)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := found.Recover(ctx, s.network.Client(), s.Secrets[s.keys.Dealer()][0])

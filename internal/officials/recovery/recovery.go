@@ -4,7 +4,8 @@
 //
 // The holders' records are what keeps overlapping batches from being mixed, and two sums
 // from being decrypted and subtracted. Here that falls to the officials, so the package
-// looks for every record that is left first, and keeps one of its own.
+// looks for every record that is left first, and keeps one of its own. Like a holder, it
+// audits the closed log before it helps to decrypt its sum.
 package recovery
 
 import (
@@ -18,9 +19,11 @@ import (
 
 	"referendum/api"
 	"referendum/api/remote"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/internal/base/pause"
 	"referendum/internal/majority"
+	"referendum/merkle"
 	"referendum/record"
 )
 
@@ -29,6 +32,9 @@ const resubmitEvery = time.Second
 
 // ErrSealed means that the office needs no help.
 var ErrSealed = errors.New("it has sealed already")
+
+// ErrFalseClosing means that the office's majority has signed a sum that must not be decrypted.
+var ErrFalseClosing = errors.New("its closed log fails the audit, and the sum could show a voter's choice, so nothing was decrypted")
 
 // A Case is an office that waits for its holders in one referendum.
 type Case struct {
@@ -46,7 +52,8 @@ type Case struct {
 	// Folders are where the officials keep a record of what they have acted on. The caller sets them.
 	Folders []string
 
-	batches *knownBatches
+	batches knownBatches
+	audited merkle.Hash // the closing whose log has passed
 }
 
 // Examine fetches an office's closing or its list of batches, and what its holders have recorded.
@@ -58,7 +65,7 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	if errors.Is(err, api.ErrNotSealed) { // while it is unknown, Recover refuses
 		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all polls of the district have closed")
 	}
-	c := &Case{batches: newKnownBatches(), AllClear: allClear}
+	c := &Case{AllClear: allClear}
 	err = client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
 		return nil, errors.New("it has not closed yet")
@@ -129,14 +136,17 @@ func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, re
 
 // readRecords asks one replica of a holder for what bears on the office's next step.
 func (c *Case) readRecords(r api.Reader, office, referendum int) (otherClosing bool, _ error) {
-	if c.List != nil {
-		return false, c.batches.fetch(r, office, referendum)
+	if c.List == nil {
+		held, err := r.Held(office, referendum)
+		if err != nil && !errors.Is(err, api.ErrNotFound) {
+			return false, err
+		}
+		otherClosing = err == nil && held.Hash(r.Manifest) != c.Closing.Hash(r.Manifest)
 	}
-	held, err := r.Held(office, referendum)
-	if errors.Is(err, api.ErrNotFound) {
-		return false, nil
+	if !r.Manifest.HasPools() {
+		return otherClosing, nil
 	}
-	return err == nil && held.Hash(r.Manifest) != c.Closing.Hash(r.Manifest), err
+	return otherClosing, c.batches.fetch(r, office, referendum)
 }
 
 // checkClosed goes by this machine's clock, since an office that wants its running count would say that it has closed.
@@ -162,13 +172,35 @@ func (c *Case) checkAllClear(m *federation.Manifest, referendum int) error {
 		m.Offices[m.Referenda[referendum].District].ID, m.Local(ends).Format(time.RFC3339))
 }
 
-// Recover makes the holders' share of the case's closing, and hands it to the office
+// Audit downloads the closing's log and checks it, as a holder would. That takes minutes for a city. It does nothing once it has passed.
+func (c *Case) Audit(ctx context.Context, client *remote.Client) error {
+	hash := c.Closing.Hash(client.Manifest())
+	if c.audited == hash {
+		return nil
+	}
+	if c.Keys.Hash() != c.Closing.Keys {
+		return errors.New("the closing names another key set, so nothing was decrypted")
+	}
+	switch err := audit.CheckClosing(ctx, client, c.Keys, c.Closing, c.batches.all()); {
+	case err != nil && (api.Absent(err) || ctx.Err() != nil):
+		return fmt.Errorf("its closed log could not be read, so no share was made, and it is safe to run this again: %w", err)
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrFalseClosing, err)
+	}
+	c.audited = hash
+	return nil
+}
+
+// Recover audits the case's closing, makes the holders' share of it, and hands it to the office
 // until that has sealed. The secrets never leave this machine.
 func (c *Case) Recover(ctx context.Context, client *remote.Client, backup federation.Secrets) (*record.SignedSeal, error) {
 	if err := c.checkClosed(client.Manifest(), c.Closing.Referendum); err != nil {
 		return nil, err
 	}
 	if err := c.checkAllClear(client.Manifest(), c.Closing.Referendum); err != nil {
+		return nil, err
+	}
+	if err := c.Audit(ctx, client); err != nil {
 		return nil, err
 	}
 	share, err := record.Recover(c.Keys, c.Closing, backup)

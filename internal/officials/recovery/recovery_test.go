@@ -134,6 +134,8 @@ func TestASealIsAwaitedOnASlowLine(t *testing.T) {
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: time.Now().Add(-time.Hour), Closes: time.Now().Add(-time.Minute)}}
 	f := federationtest.New(spec)
 	n, keys := publictest.Start(t, f), recordtest.KeySet(f, 0)
+	found := recovery.Case{Keys: keys, Closing: closeWithRun(n, keys, 30, 30), AllClear: allClear(f, f.Manifest.Top)}
+	must.Do(found.Audit(t.Context(), n.Client()))
 	n.Offices[0].Change(func() { n.Offices[0].Referenda[0].Seal = recordtest.Sealed(f, 0, 0, 12, 8, 0).Seal })
 	for replica := range f.Manifest.Offices[0].Replicas {
 		n.Wrap(federation.ReplicaID{Replica: replica}, func(next http.Handler) http.Handler {
@@ -145,8 +147,6 @@ func TestASealIsAwaitedOnASlowLine(t *testing.T) {
 			})
 		})
 	}
-	found := recovery.Case{Keys: keys, Closing: recordtest.Warrant(f, keys, record.Closing{Size: 21, Saved: 20, Sum: elgamal.EmptySum(4)}).Closing}
-	found.AllClear = allClear(f, f.Manifest.Top)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	if _, err := found.Recover(ctx, n.Client(), f.Secrets[keys.Dealer()][0]); err != nil {

@@ -90,6 +90,10 @@ func (h *Handler) tile(q query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return tileOf(log, q)
+}
+
+func tileOf(log *record.SealedLog, q query) ([]byte, error) {
 	if t, ok := api.ParseTileName("tile/" + q.PathValue("tile")); ok {
 		if tile, err := log.Tile(t); !errors.Is(err, record.ErrNoTile) {
 			return tile, err

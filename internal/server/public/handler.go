@@ -214,6 +214,7 @@ func (h *Handler) route() {
 	get(api.KeysName, resource{answer: h.keys})
 	get(referendum+api.ClosingName, resource{answer: h.closing})
 	get(referendum+api.ClosedDir+"{run}", resource{bulk: true, answer: h.closedBatch})
+	get(referendum+api.ClosedTileDir+"{tile...}", resource{bulk: true, answer: h.closedTile})
 	get(referendum+api.OpeningName, resource{bulk: true, answer: h.opening})
 	post(referendum+api.OpeningName, resource{bulk: true, maxRequest: record.MaxRecoverySize, answer: h.recover})
 	get(referendum+api.BatchListName, resource{bulk: true, answer: h.batchList})

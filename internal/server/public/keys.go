@@ -30,6 +30,18 @@ func (h *Handler) closedBatch(q query) ([]byte, error) {
 	return log.AppendRange(wire.AppendBytes(nil, closing), run)
 }
 
+// closedTile is for the officials who audit a log before they stand in for its holders.
+func (h *Handler) closedTile(q query) ([]byte, error) {
+	if _, err := h.closing(q); err != nil {
+		return nil, err
+	}
+	log, err := locked(h, func(s Source) (*record.SealedLog, error) { return s.Log(q.referendum) })
+	if err != nil {
+		return nil, err
+	}
+	return tileOf(log, q)
+}
+
 func (h *Handler) opening(q query) ([]byte, error) {
 	return encoded(locked(h, func(s Source) (*record.Opening, error) { return s.Opening(q.referendum) }))
 }
