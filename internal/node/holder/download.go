@@ -9,8 +9,8 @@ import (
 const (
 	// firstWindow pieces are all that most towns have.
 	firstWindow = 4
-	// windowBytes is well below what a link between offices lets wait.
-	windowBytes = 4 << 20
+	// WindowBytes bounds the pieces that are asked for at once. It is well below what a link between offices lets wait.
+	WindowBytes = 4 << 20
 	// slowPiece is the time from one piece to the next that shows a thin line. It is then given one piece at a time, and has room for all else.
 	slowPiece = time.Second
 )
@@ -24,6 +24,7 @@ type download[T any] struct {
 	held        map[int]T
 	window      int
 	lastAt      time.Duration // of the last piece, or of the start
+	news        bool
 }
 
 func newDownload[T any](pieces int, now time.Duration, open func(int, *wire.Reader) (T, error)) *download[T] {
@@ -59,11 +60,17 @@ func (d *download[T]) take(encoded []byte, now time.Duration) (isNews bool, _ er
 	if err != nil {
 		return false, err
 	}
-	if d.window = max(1, min(d.window+1, MaxWant, windowBytes/len(encoded))); now-d.lastAt >= slowPiece {
+	if d.window = max(1, min(d.window+1, MaxWant, WindowBytes/len(encoded))); now-d.lastAt >= slowPiece {
 		d.window = 1
 	}
-	d.held[n], d.lastAt = piece, now
+	d.held[n], d.lastAt, d.news = piece, now, true
 	return true, nil
+}
+
+// hasNews reports whether a piece has come since it was last called.
+func (d *download[T]) hasNews() (news bool) {
+	news, d.news = d.news, false
+	return news
 }
 
 // hasNext reports whether the next piece has come.

@@ -129,10 +129,11 @@ func (in *inspection) take(from federation.ReplicaID, q Message) (err error) {
 		if isNews, err = in.keysDownload.take(q.Body, in.Host.Now()); isNews {
 			in.advanceRoll(from, a)
 		}
-	} else if isNews, err = a.download.take(q.Body, in.Host.Now()); isNews {
-		a.source, a.served = from, true
+	} else {
+		isNews, err = a.download.take(q.Body, in.Host.Now())
 	}
 	if isNews {
+		a.source, a.served = from, true
 		in.moved()
 	}
 	return err
@@ -180,22 +181,23 @@ func (in *inspection) moved() {
 	}
 }
 
-// giveSigns says nothing once an audit waits in vain for a piece, or for room. The town then asks again, here and elsewhere.
+// giveSigns says nothing of an audit that waits in vain for a piece, or for room. The town then asks again, here and elsewhere.
 func (in *inspection) giveSigns() {
-	if in.signing = in.jobs > 0 || in.Host.Now() <= in.movedAt+SignEvery; !in.signing {
-		return
-	}
+	rollGetsOn := in.roll == nil && (in.keysDownload.hasNews() || in.keysDownload.isDone() && in.jobs > 0)
+	in.signing = false
 	for _, a := range in.audits {
-		awaitsRoll := a.served && in.roll == nil
-		if !awaitsRoll && (a.closed == nil || a.download.missing() != nil && in.Host.Now() > a.download.lastAt+SignEvery && len(a.uncounted) == 0) {
+		if getsOn := a.download.hasNews() || a.served && rollGetsOn || len(a.uncounted) > 0 || a.finishing; !getsOn {
 			continue
 		}
+		in.signing = true
 		sign := Message{LogPiece, a.warrant.Closing.Referendum, Want{Closing: a.closing}.Encode()}.Encode()
 		for replica := range in.m.Offices[in.town].Replicas {
 			in.Host.Send(federation.ReplicaID{Office: in.town, Replica: replica}, host.KindFromHolder, sign)
 		}
 	}
-	in.Host.After(SignEvery, in.giveSigns)
+	if in.signing {
+		in.Host.After(SignEvery, in.giveSigns)
+	}
 }
 
 func (in *inspection) hasRoomFor(closing *record.Closing) bool {

@@ -6,6 +6,7 @@ import (
 	"referendum/federation"
 	"referendum/internal/node/holder"
 	"referendum/internal/node/host"
+	"referendum/internal/node/uplink"
 )
 
 // A holder's replica gives the share only once it has fetched and audited the closed log. One is enough, and each costs
@@ -14,9 +15,12 @@ import (
 const (
 	// auditorSilence lets one of an auditor's signs be late.
 	auditorSilence = 2*holder.SignEvery + holder.SignEvery/2
-	// An audit has timePerPiece for each piece, which is over twice what one slow core needs. The first also has
-	// firstAuditTime, and each further one twice as much as the last, so that a load which all holders share does not grow fast.
-	firstAuditTime, timePerPiece = 3 * time.Second, 100 * time.Millisecond
+	// A liar can pretend to be at work, or that the line is full. So an audit has firstAuditTime, and timePerPiece for each piece,
+	// which is over twice what one slow core needs. On top of that it has firstLineTime while the line is full. Each further
+	// auditor has twice the first times of the one before, so that a load which they all share does not grow fast.
+	firstAuditTime, timePerPiece, firstLineTime = 3 * time.Second, 100 * time.Millisecond, 2 * time.Minute
+	// A silent auditor is replaced once so many warrants have had no answer. Followers wait longer, so that they do not each pick another.
+	leadersWarrants, followersWarrants = 2, 4
 	// fetches is how often an auditor may have the whole log unasked. It needs more than one only if it restarts.
 	fetches = 3
 )
@@ -24,8 +28,11 @@ const (
 // An auditor is a holder's replica that the town serves.
 type auditor struct {
 	heardAt    time.Duration
-	unanswered int           // warrants, since then
-	timeLeft   time.Duration // a liar can only pretend to be at work for so long
+	unanswered int // warrants, since then
+
+	timeLeft, lineTimeLeft time.Duration
+	chargedAt              time.Duration
+
 	piecesLeft int
 	reading    int // pieces that are on their way from the disk
 }
@@ -33,28 +40,42 @@ type auditor struct {
 // auditors are those of one count.
 type auditors struct {
 	host   host.Host
+	line   *uplink.Line
 	pieces int // of the roll and the log
-
-	all      map[federation.ReplicaID]*auditor
-	last     *auditor // the one that the town waits for, or nil
-	lookedAt time.Duration
+	all    map[federation.ReplicaID]*auditor
 }
 
 func (as *auditors) has(id federation.ReplicaID) bool { return as.all[id] != nil }
 
-// isHeard reports whether the town has good reason to wait for an audit.
-func (as *auditors) isHeard() bool {
-	return as.last != nil && as.last.timeLeft > 0 && as.host.Now() < as.last.heardAt+auditorSilence
+// someInTime reports whether an auditor that has time left passes a test.
+func (as *auditors) someInTime(test func(*auditor) bool) bool {
+	for _, a := range as.all {
+		if a.timeLeft > 0 && test(a) {
+			return true
+		}
+	}
+	return false
 }
 
-// isAtWork is isHeard for each round of the errand, and uses up the audit's time. A full line holds the rounds back, so its delays do not count.
-func (as *auditors) isAtWork() bool {
+// areHeard reports whether the town has good reason to wait for an audit. On a full line an auditor is silent until its next piece is whole.
+func (as *auditors) areHeard() bool {
+	return as.someInTime(func(a *auditor) bool {
+		return as.host.Now() < a.heardAt+auditorSilence || as.line.Excuses(a.heardAt, holder.WindowBytes)
+	})
+}
+
+// areAtWork is areHeard for each round of the errand, and uses up the auditors' time.
+func (as *auditors) areAtWork() bool {
 	now := as.host.Now()
-	if as.last != nil {
-		as.last.timeLeft -= min(now-as.lookedAt, longestPause)
+	for _, a := range as.all {
+		spent := now - a.chargedAt
+		if as.line.IsBusy() || spent > 2*longestPause { // which only a full line does to the rounds
+			excused := min(spent, a.lineTimeLeft)
+			a.lineTimeLeft, spent = a.lineTimeLeft-excused, spent-excused
+		}
+		a.timeLeft, a.chargedAt = a.timeLeft-spent, now
 	}
-	as.lookedAt = now
-	return as.isHeard()
+	return as.areHeard()
 }
 
 // asked notes that a replica has been sent the warrant. It will ask again for the pieces that it lacks.
@@ -65,21 +86,24 @@ func (as *auditors) asked(id federation.ReplicaID) {
 	}
 }
 
-// hear takes word from a replica that audits or would like to. It returns nil if that one is not to be served.
-// A silent auditor is given up only after a second warrant, since its audit would be lost, and the first reached the others no sooner.
-func (as *auditors) hear(id federation.ReplicaID) *auditor {
-	isVacant := as.last == nil || as.last.timeLeft <= 0 || as.last.unanswered > 1
-	a := as.all[id]
-	if a == nil && !isVacant {
+// hear takes a want, and returns nil if its sender is not to be served. One that asks for nothing is served by a colleague already.
+func (as *auditors) hear(id federation.ReplicaID, want holder.Want, leads bool) *auditor {
+	warrants := followersWarrants
+	if leads {
+		warrants = leadersWarrants
+	}
+	a, now := as.all[id], as.host.Now()
+	if a == nil && len(want.Pieces) > 0 && as.someInTime(func(a *auditor) bool { return a.unanswered < warrants }) {
 		return nil
 	}
 	if a == nil {
-		a = &auditor{timeLeft: firstAuditTime<<len(as.all) + time.Duration(as.pieces)*timePerPiece, piecesLeft: fetches * as.pieces}
+		a = &auditor{
+			timeLeft: firstAuditTime<<len(as.all) + time.Duration(as.pieces)*timePerPiece, lineTimeLeft: firstLineTime << len(as.all),
+			chargedAt: now, piecesLeft: fetches * as.pieces,
+		}
 		as.all[id] = a
 	}
-	if a.heardAt, a.unanswered = as.host.Now(), 0; a.timeLeft > 0 && a != as.last && !as.isHeard() {
-		as.last, as.lookedAt = a, as.host.Now()
-	}
+	a.heardAt, a.unanswered = now, 0
 	return a
 }
 

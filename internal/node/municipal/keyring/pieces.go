@@ -16,7 +16,7 @@ func (k *Keyring) takeWant(c *count, from federation.ReplicaID, q holder.Message
 	if err != nil || c.opening || want.Closing != c.hash {
 		return err
 	}
-	a := c.auditors.hear(from)
+	a := c.auditors.hear(from, want, k.status.Leading)
 	for _, n := range want.Pieces {
 		if a == nil || a.piecesLeft == 0 || a.reading == 2*holder.MaxWant {
 			break
@@ -30,20 +30,11 @@ func (k *Keyring) takeWant(c *count, from federation.ReplicaID, q holder.Message
 		piece := holder.Message{Topic: q.Topic, Referendum: q.Referendum}
 		k.Host.Work(func() { piece.Body, err = encode() }, func() {
 			if a.reading--; err == nil { // the replica itself acts on a damaged disk
-				k.sendPiece(c, from, piece.Encode())
+				k.Host.Send(from, host.KindToHolder, piece.Encode())
 			}
 		})
 	}
 	return nil
-}
-
-// sendPiece also has the errand allow for the pieces on a thin line. A warrant would wait behind them, and their auditor seem silent.
-func (k *Keyring) sendPiece(c *count, to federation.ReplicaID, piece []byte) {
-	k.Host.Send(to, host.KindToHolder, piece)
-	c.errand.outbox.Bytes = max(c.errand.outbox.Bytes, k.longestRound()+holder.MaxWant*len(piece))
-	if c.piecesSent++; c.piecesSent <= c.auditors.pieces { // any more may be a liar's doing
-		k.Line.Moved()
-	}
 }
 
 // rollPiece returns a function that encodes a piece outside any turn.
