@@ -12,7 +12,6 @@ import (
 	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/record"
-	"referendum/sig"
 )
 
 // A Closed is the audit that must pass before anybody helps to decrypt a closing's sum. It makes every check on a town's
@@ -109,18 +108,12 @@ func (c *Closed) Count(s *Stretch) error {
 func LeastBallots(m *federation.Manifest) uint64 { return uint64(m.Mixing.Floor / 2) }
 
 // Finish comes after the last stretch. Nil means that the closing's sum may be decrypted.
-//
-// A town could also make a sum small by leaving things out of its log. So the log must have [LeastBallots],
-// and every batch of lodgements that is known to have been recorded.
-func (c *Closed) Finish(recorded []sig.Digest) error {
+func (c *Closed) Finish() error {
 	if err := cmp.Or(c.count.checkWhole(), c.count.checkSum(c.closing)); err != nil {
 		return err
 	}
 	if least := LeastBallots(c.count.manifest); c.closing.Saved < least {
 		return invalid("the log has only %d ballots, and a sum of fewer than %d would not keep them secret", c.closing.Saved, least)
-	}
-	if stray := firstStray(recorded, c.count.batchIDs); stray >= 0 {
-		return invalid("the log lacks the batch of lodgements %x, which its office has signed and a holder has recorded", recorded[stray][:])
 	}
 	return nil
 }
@@ -135,8 +128,8 @@ func (s beforeSeal) Read(ctx context.Context, office int, read func(api.Reader) 
 	return s.Source.Read(ctx, office, func(r api.Reader) error { return read(r.BeforeSeal(s.referendum)) })
 }
 
-// CheckClosing makes the audit of [Closed] on what a town publishes. The batches of lodgements that its log must have are given.
-func CheckClosing(ctx context.Context, source Source, keys *record.KeySet, closing *record.Closing, recorded []sig.Digest) error {
+// CheckClosing makes the audit of [Closed] on what a town publishes.
+func CheckClosing(ctx context.Context, source Source, keys *record.KeySet, closing *record.Closing) error {
 	w, width := &walker{source: beforeSeal{source, closing.Referendum}, manifest: source.Manifest()}, max(8, 2*runtime.GOMAXPROCS(0))
 	roll, err := read(ctx, w, closing.Office, api.Reader.Roll)
 	if err != nil {
@@ -153,5 +146,5 @@ func CheckClosing(ctx context.Context, source Source, keys *record.KeySet, closi
 			return err
 		}
 	}
-	return c.Finish(recorded)
+	return c.Finish()
 }

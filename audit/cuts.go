@@ -20,27 +20,22 @@ func (a auditor) checkCuts(ctx context.Context, seal *record.Seal, logged []sig.
 	}
 }
 
-// firstStray returns the index of the first recorded batch that is not among those logged, or -1.
-func firstStray(recorded, logged []sig.Digest) int {
-	inLog := map[sig.Digest]bool{}
-	for _, id := range logged {
-		inLog[id] = true
-	}
-	return slices.IndexFunc(recorded, func(id sig.Digest) bool { return !inLog[id] })
-}
-
 // readStrayCuts returns, by holder, the id of a batch that an office's majority has signed and that is not
 // among those logged. A holder owes no list, and cannot accuse without that signature.
 func (w *walker) readStrayCuts(ctx context.Context, seal *record.Seal, logged []sig.Digest) map[int]sig.Digest {
 	if !w.manifest.HasPools() {
 		return nil
 	}
+	inLog := map[sig.Digest]bool{}
+	for _, id := range logged {
+		inLog[id] = true
+	}
 	strayIn := func(r api.Reader) (sig.Digest, error) {
 		ids, err := r.HeldBatches(seal.Office, seal.Referendum)
 		if err != nil {
 			return sig.Digest{}, err
 		}
-		stray := firstStray(ids, logged)
+		stray := slices.IndexFunc(ids, func(id sig.Digest) bool { return !inLog[id] })
 		if stray < 0 {
 			return sig.Digest{}, api.ErrNotFound // only a list with a proof counts as read, so an archive keeps no other
 		}

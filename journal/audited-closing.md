@@ -31,7 +31,7 @@ Only the options in bold were built. The others were weighed on paper.
 | Ballots of its own | Refused, unless credentials on the roll have signed for their tokens in a run that a relay signed, or in a batch that a holder mixed |
 | A run together with its repeat | Refused, since a voter gets one token |
 | One ballot of a run, with the rest left out | Refused below half a floor. Above that it passes, since a cheat's ballot is missing in just the same way |
-| Leaving out a batch of lodgements | Refused by a replica that has recorded it. All holders have it 3 s after the first. A town that plans ahead never has it recorded |
+| Leaving out a batch of lodgements | Passes, from the end of the pool. See below |
 | Leaving out runs | **Passes** (`town-counts-one-batch`) |
 
 So the one sum is of ballots that are anonymous within their batches, and it tells no more than the counts of all batches would.
@@ -39,6 +39,8 @@ So the one sum is of ballots that are anonymous within their batches, and it tel
 **Why half a floor.** A run of exactly the floor with one cheat has one ballot fewer. To ask for the whole floor would let that one voter cost a village its count. To ask for nothing lets a town read one ballot, although not whose it is. With half, it takes 16 cheats of 30 to stop a count, where eight already break a batch's secrecy. The rule also helps where a ballot's owner is known, from a relay or from her receipt: the town then needs 14 more ballots whose choices it knows.
 
 **Why runs cannot be demanded.** The keepers' chain is of encrypted entries, and the town chooses what they hold. It says nothing of the sealed log unless it is opened, which would link the runs. A relay could log each run that it has mixed, but an honest leader's death voids such runs too, so the holder could demand none of them. And a town that plans ahead serves nobody but its victim's batch, so that its log is whole.
+
+**Why recorded batches are not demanded.** That was built first ([the patch](audited-closing-recorded-batches.patch)), and its tests passed: a holder refused a log without a batch that it had recorded. But an honest town that has accepted a loss of data must be able to seal without such a batch, or all its other ballots are lost too. Its log has only its own word for that loss, which a liar can give as well. The rule would be worth having if the officials' signed order stood in the sealed log. Even then it would stop only a town that turns liar late, since one that plans ahead has no batch recorded.
 
 **A missing ballot could be made provable.** The town would show the hashes of a run's envelopes, which the transcript's checksum fixes, and open the bad ones. That is a new proof in the log and in both recounts, and it would not stop the town from choosing one run.
 

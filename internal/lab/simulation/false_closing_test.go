@@ -151,20 +151,18 @@ func TestHoldersOpenNoSumOfALogThatFailsTheAudit(t *testing.T) {
 			return f.show(log, recordtest.Closing(log.SealedLog))
 		},
 	} {
-		f, run := newForgingTown(t, false)
+		f, run := newForgingTown(t)
 		if said := f.refusalsOf(forge(f, run)); f.given > 0 || !strings.Contains(said, fault) {
 			t.Errorf("where %s, %d shares were given, and the holders said %q", fault, f.given, said)
 		}
 	}
 }
 
-// newForgingTown has closed, and keeps its true closing to itself. Its pool has a floor of lodgers, and it may
-// show their batch to its holders or not. It returns the voters of one of its runs too.
-func newForgingTown(t *testing.T, showsBatch bool) (*forger, []*simulation.Voter) {
+// newForgingTown has closed, and keeps its true closing to itself. It returns the voters of one of its runs too.
+func newForgingTown(t *testing.T) (*forger, []*simulation.Voter) {
 	s := newTown(t, 1, 400, townCloses)
 	f := newForger(s)
 	f.muted = true
-	s.Drop = func(e world.Event) bool { return !showsBatch && topicOf(e).Topic == holding.Batch }
 	crowd := addHonest(s, 3*townMixing.Batch, time.Second, time.Second+time.Millisecond)
 	passUntil(s, townCloses+2*time.Second)
 	runOf := func(v *simulation.Voter) shuffle.RunID { return v.Results[0].Receipt.Cast.Run }
@@ -173,19 +171,11 @@ func newForgingTown(t *testing.T, showsBatch bool) (*forger, []*simulation.Voter
 	return f, slices.DeleteFunc(crowd, func(v *simulation.Voter) bool { return runOf(v) != first })
 }
 
-func TestHoldersOpenNoLogThatLacksABatchWhichTheyHaveRecorded(t *testing.T) {
-	t.Parallel()
-	f, run := newForgingTown(t, true)
-	if said := f.refusalsOf(f.closingOf(run)); f.given > 0 || !strings.Contains(said, "lacks the batch of lodgements") {
-		t.Errorf("%d shares were given, and the holders said %q", f.given, said)
-	}
-}
-
 // Nothing outside a town knows which of its runs were issued, and which failed.
 func TestHoldersOpenNoLogThatLacksARun(t *testing.T) {
 	known.Bug(t, "town-counts-one-batch", "the town has the count of one run")
 	t.Parallel()
-	f, run := newForgingTown(t, false)
+	f, run := newForgingTown(t)
 	if f.refusalsOf(f.closingOf(run)); f.given > 0 {
 		t.Errorf("the town has the count of one run, with %d of its %d voters", len(run), len(f.s.Voters))
 	}

@@ -238,8 +238,7 @@ func (in *inspection) advance(a *logAudit) error {
 	in.want(a.source, LogPiece, a, a.download.more())
 	if a.finishing = a.download.isDone() && len(a.uncounted) == 0; a.finishing {
 		var err error
-		recorded := in.Batches(in.town, closing.Referendum)
-		in.compute(func() { err = a.closed.Finish(recorded) }, func() { in.end(a, err) })
+		in.compute(func() { err = a.closed.Finish() }, func() { in.end(a, err) })
 	}
 	return nil
 }

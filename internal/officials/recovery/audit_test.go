@@ -48,10 +48,6 @@ func TestOfficialsDecryptNoFalseClosing(t *testing.T) {
 			showClosing(s.network, s.keys, c)
 		},
 		"would not keep them secret": func(s stuckTown) { closeWithRun(s.network, s.keys, 40, int(audit.LeastBallots(s.Manifest))-1) },
-		"lacks the batch of lodgements": func(s stuckTown) {
-			closeWithRun(s.network, s.keys, 40, 40)
-			s.serve(s.Manifest.Holders(0)[1], s.poolOf(60))
-		},
 	} {
 		s, folder := newStuckTown(t, -time.Minute), t.TempDir()
 		lie(s)

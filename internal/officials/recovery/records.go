@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 
@@ -21,13 +20,14 @@ type knownBatches struct {
 	spentIn map[sig.PublicKey][]sig.Digest
 }
 
+func newKnownBatches() *knownBatches {
+	return &knownBatches{ids: map[sig.Digest]bool{}, spentIn: map[sig.PublicKey][]sig.Digest{}}
+}
+
 // add notes a batch, and reports whether it is disjoint from all others.
 func (k *knownBatches) add(id sig.Digest, spends []sig.PublicKey) (disjoint bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.ids == nil {
-		k.ids, k.spentIn = map[sig.Digest]bool{}, map[sig.PublicKey][]sig.Digest{}
-	}
 	disjoint = true
 	for _, credential := range spends {
 		if !slices.Contains(k.spentIn[credential], id) {
@@ -43,12 +43,6 @@ func (k *knownBatches) has(id sig.Digest) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.ids[id]
-}
-
-func (k *knownBatches) all() []sig.Digest {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return slices.Collect(maps.Keys(k.ids))
 }
 
 // fetch adds the batches that one replica of a holder has recorded. Each bears its

@@ -52,7 +52,7 @@ type Case struct {
 	// Folders are where the officials keep a record of what they have acted on. The caller sets them.
 	Folders []string
 
-	batches knownBatches
+	batches *knownBatches
 	audited merkle.Hash // the closing whose log has passed
 }
 
@@ -65,7 +65,7 @@ func Examine(ctx context.Context, client *remote.Client, office, referendum int)
 	if errors.Is(err, api.ErrNotSealed) { // while it is unknown, Recover refuses
 		return nil, errors.New("it cannot be recovered yet: it keeps its count back until all polls of the district have closed")
 	}
-	c := &Case{AllClear: allClear}
+	c := &Case{batches: newKnownBatches(), AllClear: allClear}
 	err = client.Read(ctx, office, func(r api.Reader) error { return c.readOffice(r, referendum) })
 	if errors.Is(err, api.ErrNotSealed) {
 		return nil, errors.New("it has not closed yet")
@@ -136,17 +136,14 @@ func (c *Case) askHolders(ctx context.Context, client *remote.Client, office, re
 
 // readRecords asks one replica of a holder for what bears on the office's next step.
 func (c *Case) readRecords(r api.Reader, office, referendum int) (otherClosing bool, _ error) {
-	if c.List == nil {
-		held, err := r.Held(office, referendum)
-		if err != nil && !errors.Is(err, api.ErrNotFound) {
-			return false, err
-		}
-		otherClosing = err == nil && held.Hash(r.Manifest) != c.Closing.Hash(r.Manifest)
+	if c.List != nil {
+		return false, c.batches.fetch(r, office, referendum)
 	}
-	if !r.Manifest.HasPools() {
-		return otherClosing, nil
+	held, err := r.Held(office, referendum)
+	if errors.Is(err, api.ErrNotFound) {
+		return false, nil
 	}
-	return otherClosing, c.batches.fetch(r, office, referendum)
+	return err == nil && held.Hash(r.Manifest) != c.Closing.Hash(r.Manifest), err
 }
 
 // checkClosed goes by this machine's clock, since an office that wants its running count would say that it has closed.
@@ -181,7 +178,7 @@ func (c *Case) Audit(ctx context.Context, client *remote.Client) error {
 	if c.Keys.Hash() != c.Closing.Keys {
 		return errors.New("the closing names another key set, so nothing was decrypted")
 	}
-	switch err := audit.CheckClosing(ctx, client, c.Keys, c.Closing, c.batches.all()); {
+	switch err := audit.CheckClosing(ctx, client, c.Keys, c.Closing); {
 	case err != nil && (api.Absent(err) || ctx.Err() != nil):
 		return fmt.Errorf("its closed log could not be read, so no share was made, and it is safe to run this again: %w", err)
 	case err != nil:
