@@ -18,6 +18,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [encryption](encryption.md) | Encrypted ballots, their proof and their cost | Current |
 | [avx2](avx2.md) | Curve arithmetic in eight lanes without IFMA, and quicker mixes | Current |
 | [holders](holders.md) | Three other offices hold part of the keys | Superseded in part: [vote-secrets](vote-secrets.md) removed `--second-sum`, and [a deal now needs confirmations](bugs/lying-dealer.md) |
+| [audited-closing](audited-closing.md) | A holder audits the closed log before it gives its share | Current |
 | [mixer](mixer.md) | Getting a pool's batches recorded and mixed | Current |
 | [shuffle](shuffle.md) | Power sums on a sparse ring | Superseded in part: [one-round](one-round.md) replaced its rounds and shares |
 | [one-connection](one-connection.md) | A voter talks only to its own office | Superseded in part: [one-round](one-round.md) replaced its steps |

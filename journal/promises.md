@@ -253,6 +253,14 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestManifestFormatIsStable`, and the second verifier's test of versions | Manifest 7 has two more fields | The new fingerprint, and that version 6 and version 7 no longer pass for each other | Yes: justified, and nothing is looser |
 | The tests of the default patience, and `campobasso.json` | They had 3.5 s, and [the default is 10 s](bugs/short-patience-lodged-too-many.md) | The same, with 10 s | Yes: sound |
 
+### Tests that were changed when holders began to audit
+
+| Test | Why it had to change | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| The simulator's `checkShare`, and the `forger` of `liar_closing_test.go` | A forged closing without a true log gets no share any more, so the tests of second and early sums would have passed with those rules broken | A holder that so much as begins to audit a second or an early closing fails them | Not yet |
+| `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Not yet |
+| `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Not yet |
+
 ## A promise that the firm deadline has narrowed
 
 "A voter who is back before the closing time is served" and "using a second device costs no vote" now have [one exception](../docs/guarantees.md#unseen-outages). It needs a plan that names `deadline`, a first try that reached no server, an outage that the office has not seen, and a second device after the deadline. That device sends the same bytes as a latecomer's, so [no rule can serve one and refuse the other](bugs/vote-after-the-deadline-counted.md#punctual-voters-were-refused). A plan that names `closes` keeps both promises whole.

@@ -130,6 +130,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Recording a withdrawn town as failed erased its withdrawal](failure-erases-a-withdrawal.md)
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
+- [A lying town could have any sum decrypted](false-closing.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)

@@ -152,8 +152,10 @@ func TestHoldersOpenNoSumOfALogThatFailsTheAudit(t *testing.T) {
 		},
 	} {
 		f, run := newForgingTown(t)
-		if said := f.refusalsOf(forge(f, run)); f.given > 0 || !strings.Contains(said, fault) {
-			t.Errorf("where %s, %d shares were given, and the holders said %q", fault, f.given, said)
+		if said := f.refusalsOf(forge(f, run)); f.given > 0 {
+			t.Error(lieWorks, "although", fault)
+		} else if !strings.Contains(said, fault) {
+			t.Errorf("the holders said %q, and not that %s", said, fault)
 		}
 	}
 }

@@ -199,6 +199,9 @@ var plantedBugs = []struct {
 	{"a holder that records at any time", "TestAllOfAnOfficesSecrets", lieWorks, []patch{{
 		"internal/node/holder/holder.go", "&& h.due(closing)", "&& (h.due(closing) || BUG)",
 	}}},
+	{"a holder that heeds no audit", "TestHoldersOpenNoSumOfALog", lieWorks, []patch{{
+		"internal/node/holder/inspection.go", "if fault != nil", "@ && !BUG",
+	}}},
 	{"a deal that needs no confirmation", "TestBallotsAreCountedThoughTheDealerLies", lieWorks, []patch{{
 		"record/confirmation.go", "2*len(knowing) <= len(m.Holders(k.Office()))", "@ && !BUG",
 	}}},
