@@ -42,7 +42,9 @@ type auditors struct {
 	host   host.Host
 	line   *uplink.Line
 	pieces int // of the roll and the log
-	all    map[federation.ReplicaID]*auditor
+
+	all       map[federation.ReplicaID]*auditor
+	wereHeard bool // since the last round
 }
 
 func (as *auditors) has(id federation.ReplicaID) bool { return as.all[id] != nil }
@@ -65,7 +67,8 @@ func (as *auditors) areHeard() bool {
 }
 
 // areAtWork is areHeard for each round of the errand, and uses up the auditors' time.
-func (as *auditors) areAtWork() bool {
+// A follower leaves the first round of a silence to the leader, or both would send the missing pieces.
+func (as *auditors) areAtWork(leads bool) bool {
 	now := as.host.Now()
 	for _, a := range as.all {
 		spent := now - a.chargedAt
@@ -75,7 +78,9 @@ func (as *auditors) areAtWork() bool {
 		}
 		a.timeLeft, a.chargedAt = a.timeLeft-spent, now
 	}
-	return as.areHeard()
+	wereHeard := as.wereHeard
+	as.wereHeard = as.areHeard()
+	return as.wereHeard || wereHeard && !leads
 }
 
 // asked notes that a replica has been sent the warrant. It will ask again for the pieces that it lacks.
@@ -103,7 +108,7 @@ func (as *auditors) hear(id federation.ReplicaID, want holder.Want, leads bool) 
 		}
 		as.all[id] = a
 	}
-	a.heardAt, a.unanswered = now, 0
+	a.heardAt, a.unanswered, as.wereHeard = now, 0, as.wereHeard || a.timeLeft > 0
 	return a
 }
 
