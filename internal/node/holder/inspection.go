@@ -121,10 +121,11 @@ func (in *inspection) want(from federation.ReplicaID, topic Topic, a *logAudit, 
 
 // take takes a piece.
 func (in *inspection) take(from federation.ReplicaID, q Message) (err error) {
-	a, isNews := in.auditOf(q.Referendum), false
+	a := in.auditOf(q.Referendum)
 	if a == nil {
 		return nil
 	}
+	var isNews bool
 	if q.Topic == RollPiece {
 		if isNews, err = in.keysDownload.take(q.Body, in.Host.Now()); isNews {
 			in.advanceRoll(from, a)

@@ -53,7 +53,7 @@ func FuzzLogPiece(f *testing.F) {
 	fed := federationtest.New(federationtest.Flat(40, 30, 30))
 	run := shuffletest.NewBatch(shuffletest.Config{Federation: fed, Voters: shuffletest.First(30)})
 	end, box := must.Get(run.Play()), record.NewBox(fed.Manifest, 0, 0)
-	batch := record.Batch{Run: end.Result.Run, Transcript: record.HashTranscript(end.Transcript), Polynomial: end.Result.Polynomials[0]}
+	batch := record.Batch{Run: end.Run, Transcript: record.HashTranscript(end.Transcript), Polynomial: end.Polynomials[0]}
 	box.Save(batch, recordtest.Intake(recordtest.Key(fed, 0, 0), box, run.Seats[0].Ballots[0]))
 	log := box.Seal()
 	closing, read := recordtest.Closing(log), func() ([]byte, error) { return end.Transcript, nil }

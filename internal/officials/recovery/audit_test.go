@@ -27,7 +27,7 @@ func closeWithRun(n *publictest.Network, keys *record.KeySet, voters, ballots in
 	for _, seat := range run.Seats[:ballots] {
 		cast = append(cast, seat.Ballots[0])
 	}
-	batch := record.Batch{Run: end.Result.Run, Transcript: record.HashTranscript(end.Transcript), Polynomial: end.Result.Polynomials[0]}
+	batch := record.Batch{Run: end.Run, Transcript: record.HashTranscript(end.Transcript), Polynomial: end.Polynomials[0]}
 	box.Save(batch, recordtest.Intake(keys.Key(0), box, cast...))
 	log, town := box.Seal(), n.Offices[0]
 	town.Change(func() { town.KeySet, town.Transcripts[batch.Run], town.Referenda[0].Log = keys, end.Transcript, log })
