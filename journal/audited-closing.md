@@ -34,7 +34,7 @@ Only the options in bold were built. The others were weighed on paper.
 | Leaving out a batch of lodgements | Passes, from the end of the pool. See below |
 | Leaving out runs | **Passes** (`town-counts-one-batch`) |
 
-So the one sum is of ballots that are anonymous within their batches, and it tells no more than the counts of all batches would.
+So the one sum is of ballots that are anonymous within their batches, and it tells no more than the counts of all batches would. Accomplices change that, since [a ballot is true in any run](bugs/strangers-ballot-is-copied.md). If thirty of them cast the ballots of a failed run, beside its repeat without one voter, every choice but hers is in the sum twice. That was only reasoned.
 
 **Why half a floor.** A run of exactly the floor with one cheat has one ballot fewer. To ask for the whole floor would let that one voter cost a village its count. To ask for nothing lets a town read one ballot, although not whose it is. With half, it takes 16 cheats of 30 to stop a count, where eight already break a batch's secrecy. The rule also helps where a ballot's owner is known, from a relay or from her receipt: the town then needs 14 more ballots whose choices it knows.
 
