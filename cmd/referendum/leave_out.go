@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"referendum/api"
@@ -56,14 +57,20 @@ func (c *leaveOutCmd) Run(ctx context.Context) error {
 	if err := client.LeaveOut(ctx, order); err != nil {
 		return c.explain(err)
 	}
-	c.confirm(m, office)
+	c.confirm(m, office, time.Now())
 	return nil
 }
 
-func (c *leaveOutCmd) confirm(m *federation.Manifest, office int) {
+func (c *leaveOutCmd) confirm(m *federation.Manifest, office int, now time.Time) {
 	fmt.Fprintf(stdout, "%s goes on without %s.\n", c.Office, c.Keeper)
-	if canMark := record.NamesTowns(m) && m.Offices[office].Municipal(); c.AcceptLoss && !canMark {
+	isOver := func(referendum int) bool { return !now.Before(m.Referenda[referendum].Closes) }
+	switch {
+	case !c.AcceptLoss:
+	case !record.NamesTowns(m) || !m.Offices[office].Municipal():
 		fmt.Fprintln(stdout, "No seal or result of this vote will show that a loss was accepted there. Put that in the minutes, and tell the auditors.")
+	case slices.ContainsFunc(m.Offices[office].Questions(), isOver):
+		fmt.Fprintln(stdout, "No seal or result will show this loss in a question that the town had closed online. Its last registrations for paper, "+
+			"orders and returns may be lost all the same. Enter those again, put the loss in the minutes, and tell the auditors.")
 	}
 }
 

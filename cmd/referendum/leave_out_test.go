@@ -84,9 +84,13 @@ func TestLeaveOutSaysWhereAnAcceptedLossLeavesNoMark(t *testing.T) {
 		if c.atTop {
 			office = m.Top
 		}
-		printed := printedBy(t, func() { (&leaveOutCmd{AcceptLoss: c.accepts}).confirm(m, office) })
+		printed := printedBy(t, func() { (&leaveOutCmd{AcceptLoss: c.accepts}).confirm(m, office, m.Referenda[0].Opens) })
 		if strings.Contains(printed, "No seal or result") != c.noMark {
 			t.Errorf("%+v: it says %q", c, printed)
+		}
+		printed = printedBy(t, func() { (&leaveOutCmd{AcceptLoss: c.accepts}).confirm(m, office, m.Referenda[0].Closes) })
+		if strings.Contains(printed, "No seal or result") != c.accepts {
+			t.Errorf("%+v: after the close it says %q", c, printed)
 		}
 	}
 }

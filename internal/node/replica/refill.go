@@ -38,7 +38,7 @@ func (r *Replica) canSpareKeepers() func(keepers smallset.Set) bool {
 	return func(keepers smallset.Set) bool { return rule.IsWritten(working&^keepers, depth) }
 }
 
-// canSpareFollower reports whether a leader has a majority that keeps up without one of its followers.
+// canSpareFollower reports whether a leader has a majority that keeps up without one of its followers, and the keepers that a majority needs.
 func (r *Replica) canSpareFollower(follower int) bool {
 	working := 1
 	for i := range r.peers {
@@ -46,13 +46,17 @@ func (r *Replica) canSpareFollower(follower int) bool {
 			working++
 		}
 	}
-	return working >= r.majority()
+	return working >= r.majority() && (r.lineIsFull() || r.written(r.answersWithin(timing.KeeperSilence), keeping.Deep))
 }
 
-// canBeSpared reports whether a recovering replica hears a peer that is in touch with a sure majority without it.
+// canBeSpared reports whether a recovering replica hears a peer that is in touch with a sure majority without it,
+// and none which says that the keepers are too few for a mere majority.
 func (r *Replica) canBeSpared() bool {
 	var sure smallset.Set
 	for i := range r.peers {
+		if r.isPeer(i) && !r.isMissing(i) && r.peers[i].lacks.Has(needDepth) {
+			return false
+		}
 		sure = sure.With(i, r.isPeer(i) && r.peers[i].sure && !r.peers[i].aside)
 	}
 	for i := range r.peers {

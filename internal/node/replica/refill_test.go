@@ -247,6 +247,24 @@ func TestRefillThatTheOfficeNeedsWaitsForNoQueue(t *testing.T) {
 	})
 }
 
+// Two of three keeper offices, of which one lacks a replica, hold an entry only if all of the office's replicas have signed it.
+func TestRefillOfAReplicaThatTooFewKeepersMakeNeededWaitsForNoQueue(t *testing.T) {
+	for _, absence := range []string{"a follower that was off", "a follower that was cut off"} {
+		t.Run(absence, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.settle()
+			cutPower(g.keepers[0])
+			_, bringBack := absences[absence](g)
+			g.leaveBehind()
+			bringBack()
+			setQueue(timing.ShortQueue, g.machines...)
+			g.Run(2 * time.Second)
+			cutPower(g.keepers[3:6]...)
+			g.commit("needs it")
+		})
+	}
+}
+
 func TestNeededRefillOverAThinUplinkUnseatsNoLeader(t *testing.T) {
 	g := newGroupIn(t, 1, newFederation(2, 3))
 	g.leaveBehind()
