@@ -132,35 +132,46 @@ func (f *follower) settle() error {
 	if !f.standing.Held() {
 		return broken("its sealed log does not have the lodgement at position %d", position)
 	}
+	if f.hasLoss() { // it may have been held behind any batch
+		if member, err := f.searchPool(total); member || err != nil {
+			return err
+		}
+	}
 	if err := f.searchTail(); err != nil || f.found.Fate != Reinstated {
 		return err
 	}
-	return f.searchPool(total)
+	if member, err := f.searchPool(total); member || err != nil { // its voter may have sent it again
+		return err
+	}
+	if !f.reinstatement.Explains(record.NameOf(f.standing.Stub)) {
+		return broken("its sealed log lacks a lodgement that it held, and that officials do not list as withdrawn")
+	}
+	return nil
 }
 
-// searchPool looks for a lodgement that its voter has sent again after a reinstatement, and that can be in any batch.
-func (f *follower) searchPool(total int) error {
+// hasLoss reports whether the town has accepted a loss of entries, after which its pool may have been below the floor once more.
+func (f *follower) hasLoss() bool { return len(f.seal.LossAt) > 0 }
+
+// searchPool looks for a held lodgement in every batch.
+func (f *follower) searchPool(total int) (member bool, _ error) {
 	for first := 0; first < total; first += lodging.NextCut(f.Manifest.Mixing, total-first, true) {
 		batch, err := f.fetch(record.PoolRun(f.seal.Referendum, first))
 		if err != nil {
-			return err
+			return false, err
 		}
 		transcript, err := f.transcript(batch)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if !bytes.Contains(transcript, f.standing.Credential[:]) { // which spares the proofs of all other batches
 			continue
 		}
 		if member, err := f.checkBatch(first); member || err != nil {
 			f.found.Fate, f.found.Order = Mixed, nil
-			return err
+			return member, err
 		}
 	}
-	if !f.reinstatement.Explains(record.NameOf(f.standing.Stub)) {
-		return broken("its sealed log lacks a lodgement that it held, and that officials do not list as withdrawn")
-	}
-	return nil
+	return false, nil
 }
 
 // checkBatch reports whether the lodgement is in the batch that begins at a position.
@@ -260,7 +271,7 @@ func (f *follower) searchTail() error {
 		case err != nil:
 			return err
 		case entry.request != nil && entry.request.Credential == credential:
-			if f.seal.Tokens == 0 && (entry.held || !record.MarksHeld(f.Manifest)) {
+			if f.seal.Tokens == 0 && (entry.held || !record.MarksHeld(f.Manifest)) || f.seal.Tokens > 0 && f.hasLoss() {
 				f.found.Fate = NotServed
 				return nil
 			}

@@ -23,7 +23,7 @@ func (a auditor) checkCuts(ctx context.Context, seal *record.Seal, logged []sig.
 // readStrayCuts returns, by holder, the id of a batch that an office's majority has signed and that is not
 // among those logged. A holder owes no list, and cannot accuse without that signature.
 func (w *walker) readStrayCuts(ctx context.Context, seal *record.Seal, logged []sig.Digest) map[int]sig.Digest {
-	if !w.manifest.HasPools() {
+	if !w.manifest.HasPools() || len(seal.LossAt) > 0 { // a town that has accepted a loss may have given a batch up
 		return nil
 	}
 	inLog := map[sig.Digest]bool{}

@@ -15,19 +15,25 @@ import (
 // The log has the voters 0 to 42. A holder shows a batch of 20 from some voter on, and a replica a docket for some position.
 func TestWhatAnOfficeSignedBesideItsPool(t *testing.T) {
 	const invalid = "invalid: office TOWN, referendum local: "
+	const givenUp = "a cut that the log lacks after an accepted loss"
 	for name, c := range map[string]struct {
 		cutFrom, position, signers int
 		findings                   []string
 	}{
 		"true words beside the log":        {0, 42, 2, nil},
 		"a cut that the log lacks":         {1, 42, 2, []string{invalid + "signed the batch of lodgements *its sealed log lacks"}},
+		givenUp:                            {1, 42, 2, nil},
 		"a cut that one replica signed":    {1, 42, 1, nil},
 		"a docket beyond the log":          {0, 43, 2, []string{invalid + "gave receipts for 44 lodgements, and its sealed log has 43"}},
 		"a docket that one replica signed": {0, 43, 1, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, pool := voteOf(t, poolFederation()), recordtest.NewPool(poolFederation(), town, local)
-			publishPool(n, pool, pool.Lodgements(0, 20), pool.Lodgements(20, 23))
+			box := record.NewBox(n.Manifest, town, local)
+			if name == givenUp {
+				box.AcceptLoss()
+			}
+			publishPoolIn(n, box, pool, pool.Lodgements(0, 20), pool.Lodgements(20, 23))
 			signed := func(purpose sig.Purpose, body []byte) federation.Statement {
 				statement := n.Majority(town, purpose, body)
 				statement.Signatures = statement.Signatures[:c.signers]

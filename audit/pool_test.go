@@ -242,7 +242,11 @@ func TestAHeldLodgementIsCountedListedOrCancelled(t *testing.T) {
 
 // publishPool has a pool's office save batches in a real box, and seal it.
 func publishPool(n *publictest.Network, pool *recordtest.Pool, batches ...[]lodging.Lodgement) *record.SignedSeal {
-	box, office := record.NewBox(n.Manifest, pool.Office(), pool.Referendum()), n.Offices[pool.Office()]
+	return publishPoolIn(n, record.NewBox(n.Manifest, pool.Office(), pool.Referendum()), pool, batches...)
+}
+
+func publishPoolIn(n *publictest.Network, box *record.Box, pool *recordtest.Pool, batches ...[]lodging.Lodgement) *record.SignedSeal {
+	office := n.Offices[pool.Office()]
 	for _, lodgements := range batches {
 		t := pool.Save(box, lodgements)
 		office.Change(func() { office.Transcripts[record.PoolRun(pool.Referendum(), t.Batch.First)] = t.Encode() })

@@ -20,7 +20,7 @@ If too many recorders have another batch, the town says at once that it cannot c
 
 **Cost.** An order no longer puts a town back into service while most of its recorders are dark. In a federation of three, that is while its parent is.
 
-**Still open.** A town that has lost members of a recorded batch still cannot seal, so the ballots that it saved before the loss do not count. The marked test stays.
+**What was still open,** and [has been fixed since](accepted-loss-stopped-the-seal.md). A town that has lost members of a recorded batch still cannot seal, so the ballots that it saved before the loss do not count. The marked test stays.
 The recorders must refuse any second batch with those members, or the town could link them. So the town would have to give that batch's members up by a new kind of entry in its sealed log, which both recounts would have to learn. That was not tried.
 
 **What a check found.** A model that had not written the fix showed doomed receipts once more (`keepers-borne-out-town-never-seals`). The recorders bear out a log that has all members of a batch which it has yet to cut again. If the close comes before a floor of further voters, the town cuts all who wait, and that overlaps the recorded batch. To stop such a town at once would end those receipts, but would also lose for certain the ballots that it has, which most towns would have saved. So it stays, as a marked test. The fix to try is to answer "held" until that batch is cut again, and to let the close cut just that batch.

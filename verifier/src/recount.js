@@ -397,7 +397,7 @@ class Walk {
     // No entry shows that voters were uncounted, or that a wait was cut short.
     must(sameTotal({ ...total, dropped: seal.dropped, voided: seal.voided, uncounted: seal.uncounted, cutShort: seal.cutShort, weighed: seal.weighed, nonVoters: seal.nonVoters }, seal), "the seal's total is not that of the entries");
     must(seal.dropped <= held.length, "the seal has more dropped ballots than the log marks as held");
-    this.checkCuts(part, pool.ids);
+    if (seal.lossAt.length === 0) this.checkCuts(part, pool.ids); // or else it may have given a batch up
     this.checkSigned(part, seal, runs);
     checkMarks(seal, orders, Boolean(changes.withdrawn));
     checkShutting(this.m, seal, orders);

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"referendum/api"
+	"referendum/audit"
 	"referendum/federation"
 	"referendum/federation/federationtest"
 	"referendum/internal/base/must"
@@ -14,8 +16,10 @@ import (
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/node/replica"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/record/recordtest"
+	"referendum/voter"
 )
 
 // The town is rebuilt while one of its keepers is dark. Nothing is lost in fact, but the town cannot know that.
@@ -68,7 +72,12 @@ func acceptLoss(s *simulation.Simulation, keepers ...int) {
 // The first batch is cut and recorded while one of three keepers is cut off. The town is then rebuilt from that one alone, by orders
 // for the other two. The log that it gets has so many lodgements.
 func newTownThatHasLostABatch(t *testing.T, kept int) (_ *simulation.Simulation, lodge func(int), gone []int) {
+	return newTownThatHasLostABatchUnder(t, federation.SteadyVersion, kept)
+}
+
+func newTownThatHasLostABatchUnder(t *testing.T, version, kept int) (_ *simulation.Simulation, lodge func(int), gone []int) {
 	spec := newSpec(1, 3, 100, []int{3, 3}, 1, hours{0, 3 * time.Minute})
+	spec.Version = version
 	f := federationtest.New(spec)
 	s, last := newSimulation(t, simulation.Config{Seed: 1, Federation: f}), f.Office("N2")
 	lodge = func(n int) {
@@ -105,10 +114,10 @@ func expectNoVotesTaken(t *testing.T, s *simulation.Simulation, lodge func(int),
 	}
 }
 
-// The log lacks one member of the batch, so the town will never cut that batch again.
+// The log lacks one member of the batch, so the town will never cut that batch again. Under manifest 6 it cannot give it up either.
 func TestTownThatHasLostARecordedBatchGivesNoMoreReceipts(t *testing.T) {
 	t.Parallel()
-	s, lodge, gone := newTownThatHasLostABatch(t, poolBatch-1)
+	s, lodge, gone := newTownThatHasLostABatchUnder(t, federation.LineageVersion, poolBatch-1)
 	expectNoVotesTaken(t, s, lodge, "waiting for its recorders")
 	restartOffices(s, gone...)
 	s.Run(5 * time.Second)
@@ -146,20 +155,96 @@ func TestTownThatWaitsForItsRecordersStillClosesAndSeals(t *testing.T) {
 	}
 }
 
-// The close cuts all who wait. That batch overlaps the recorded one, unless so many have come that the town has cut that again.
-func TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain(t *testing.T) {
-	known.Bug(t, "accepted-loss-stops-the-seal", "the town has no seal")
-	s, lodge, gone := newTownThatHasLostABatch(t, poolBatch)
-	restartOffices(s, gone...)
-	lodge(federation.MinFloor / 2)
-	if s.Run(4 * time.Minute); s.Seal(leaf, 0) == nil {
-		t.Error("the town has no seal")
+// The recorded batch has the first 24 lodgements, and the floor is 20. Each case says how many of those the log has kept, and how many lodge later.
+func TestATownThatHasLostEntriesSealsAllThatItCanMix(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name                string
+		kept, later, sealed int
+		darkUntilTheClose   bool
+	}{
+		{"too few lodge behind a whole batch", poolBatch, 10, poolBatch, false},
+		{"too few lodge behind a whole batch and some more", poolBatch + 5, 14, poolBatch, false},
+		{"just enough lodge behind a whole batch and some more", poolBatch + 5, 15, poolBatch + 20, false},
+		{"a member is lost, and too few lodge", poolBatch - 1, 10, 0, false},
+		{"a member is lost, and two batches lodge", poolBatch - 1, 50, 50, false},
+		{"the log is below its floor", 10, 22, 22, false},
+		{"the close has cut more than the batch", poolBatch + 5, 0, poolBatch, true},
+		{"the close has cut less than the batch", poolBatch - 1, 0, 0, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s, lodge, gone := newTownThatHasLostABatch(t, c.kept)
+			before := slices.Clone(s.Voters)
+			if c.darkUntilTheClose {
+				s.Run(4 * time.Minute)
+			}
+			restartOffices(s, gone...)
+			s.Run(5 * time.Second)
+			for _, v := range addHonest(s, c.later/2, time.Second, 2*time.Second) {
+				v.Lodge, v.LeavesHeld = true, true
+			}
+			s.Run(15 * time.Second)
+			restartOffices(s, leaf) // a replay must give the same pool
+			lodge(c.later - c.later/2)
+			s.Run(4 * time.Minute)
+			seal := s.Seal(leaf, 0)
+			if seal == nil || int(seal.Lodged) != c.sealed || !slices.Equal(seal.LossAt, []int{leaf}) {
+				t.Fatalf("the town's seal is %+v", seal)
+			}
+			source := servedBy(t, s, federation.ReplicaID{Office: -1})
+			if report := must.Get(audit.Run(t.Context(), source, audit.Options{})); len(report.Findings) > 0 {
+				t.Errorf("the audit finds %v", report.Findings)
+			}
+			expectReceiptsKept(t, source, s.Voters[len(before):], c.sealed > poolBatch || c.kept < poolBatch && c.sealed > 0)
+			if c.kept >= poolBatch {
+				isBehind := func(v *simulation.Voter) bool { return v.Results[0].Receipt.Lodged.Position >= max(poolBatch, min(c.kept, c.sealed)) }
+				expectReceiptsKept(t, source, slices.DeleteFunc(before, isBehind), true)
+			}
+		})
 	}
 }
 
-// The keepers that an order gave up are back, and have recorded a batch that the town's log lacks. A forged batch stands in for the lost one.
+// expectReceiptsKept checks that all of some voters' ballots count, or else that each was only held, and is listed as not served.
+func expectReceiptsKept(t *testing.T, source api.Source, voters []*simulation.Voter, count bool) {
+	t.Helper()
+	for _, v := range voters {
+		result, want := v.Results[0], map[bool]voter.Standing{true: voter.Counted, false: voter.BelowFloor}[count]
+		if result.Receipt == nil || !count && result.State == voter.Saved {
+			t.Fatalf("voter %d was told %v, %v", v.Number, result.State, result.Err)
+		}
+		if found := voter.VerifyArchived(t.Context(), source, []*record.Receipt{result.Receipt})[0]; found.Err != nil || found.Standing != want {
+			t.Fatalf("the ballot of voter %d, who was told %v, has the standing %v: %v", v.Number, result.State, found.Standing, found.Err)
+		}
+	}
+}
+
+// A second lodgement of a member would be in a batch that no recorder takes.
+func TestAMemberOfABatchThatWasGivenUpCannotStopTheSeal(t *testing.T) {
+	t.Parallel()
+	s, lodge, gone := newTownThatHasLostABatch(t, 10)
+	restartOffices(s, gone...)
+	s.Run(5 * time.Second)
+	var again []*simulation.Voter
+	for _, v := range slices.Clone(s.Voters) {
+		plan := v.Plan
+		plan.Arrives = time.Second
+		again = append(again, s.AddVoter(plan))
+	}
+	lodge(2)
+	s.Run(4 * time.Minute)
+	refused := slices.DeleteFunc(again, hasVoted)
+	for _, v := range refused {
+		expectRefusal(t, v, 0, protocol.Served)
+	}
+	if seal := s.Seal(leaf, 0); len(refused) != poolBatch || seal == nil || seal.Lodged != federation.MinFloor+2 {
+		t.Errorf("%d are refused, and the seal is %+v", len(refused), seal)
+	}
+}
+
+// No order has been given, so the town cannot tell a loss from a fork. A forged batch stands in for the lost one.
 func TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost(t *testing.T) {
-	known.Bug(t, "accepted-loss-stops-the-seal", "the town has no seal")
+	known.Bug(t, "unnoticed-loss-stops-the-seal", "the town has no seal")
 	f := newForgedPool(t)
 	f.getsMixed(f.s.Keys(leaf), placesFrom(0, poolBatch), heldHolders...)
 	addPoolVoters(f.s, poolVoters)

@@ -134,17 +134,19 @@ func (h *Holder) tellRecord(to federation.ReplicaID, referendum int, asked, reco
 	}
 }
 
-// tellLastBatches answers a town that has lost entries. It works on a [Window] of batches at once, so if it has lost any, one is among these.
+// tellLastBatches answers a town that has lost entries. Any batch may be among those, so it names them all. If the town names one, it shows that.
 func (h *Holder) tellLastBatches(to federation.ReplicaID, q Message) {
-	if !h.ready {
-		return
+	if len(q.Body) == len(sig.Digest{}) {
+		h.readShown(to, subject{to.Office, q.Referendum}, sig.Digest(q.Body), func(shown []byte) {
+			h.answer(to, Message{Topic: Batch, Referendum: q.Referendum}, shown)
+		})
+	} else if h.ready {
+		var body []byte
+		for _, id := range h.Batches(to.Office, q.Referendum) {
+			body = append(body, id[:]...)
+		}
+		h.answer(to, q, body)
 	}
-	var body []byte
-	ids := h.Batches(to.Office, q.Referendum)
-	for _, id := range ids[max(0, len(ids)-maxWaiting):] {
-		body = append(body, id[:]...)
-	}
-	h.answer(to, q, body)
 }
 
 // checkBatch is costly, and may run outside any turn. It is the same test that auditors make, and

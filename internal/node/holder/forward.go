@@ -71,12 +71,13 @@ func (h *Holder) fromHolder(from federation.ReplicaID, raw []byte) error {
 			h.tellHolder(from, Fetch, s, body)
 		}
 	case q.Topic == Fetch:
-		h.forward(from, s, sig.Digest(body))
+		h.readShown(from, s, sig.Digest(body), func(shown []byte) { h.tellHolder(from, Batch, s, shown) })
 	}
 	return nil
 }
 
-func (h *Holder) forward(to federation.ReplicaID, s subject, id sig.Digest) {
+// readShown reads a recorded batch from the disk for a replica that has asked for it.
+func (h *Holder) readShown(to federation.ReplicaID, s subject, id sig.Digest, send func(shown []byte)) {
 	read := h.ShownCut(s.office, s.referendum, id)
 	if read == nil {
 		return
@@ -85,7 +86,7 @@ func (h *Holder) forward(to federation.ReplicaID, s subject, id sig.Digest) {
 	var err error
 	h.tasks.add(source{to, Fetch}, task{id[:], func() { shown, err = read() }, func() {
 		if err == nil { // the replica itself acts on a damaged disk
-			h.tellHolder(to, Batch, s, shown)
+			send(shown)
 		}
 	}})
 }

@@ -1,6 +1,8 @@
 package office
 
 import (
+	"slices"
+
 	"referendum/api"
 	"referendum/federation"
 	"referendum/internal/node/holder"
@@ -8,9 +10,11 @@ import (
 	"referendum/sig"
 )
 
+var mixersTopics = []holder.Topic{holder.BatchRecord, holder.Mix, holder.LastBatches, holder.Batch}
+
 // fromHolder gives a holder's answer to the part that has asked for it.
 func (n *Node) fromHolder(from federation.ReplicaID, raw []byte) {
-	if a, err := holder.ParseMessage(raw); err == nil && (a.Topic == holder.BatchRecord || a.Topic == holder.Mix || a.Topic == holder.LastBatches) {
+	if a, err := holder.ParseMessage(raw); err == nil && slices.Contains(mixersTopics, a.Topic) {
 		n.municipal.mixer.Peer(from, a)
 		return
 	}

@@ -12,6 +12,7 @@
 //   - In each lane a voter has at most one issued run or lodgement, and a token is saved at most once.
 //   - A credential has neither in a lane in which it is cancelled or registered for paper.
 //   - A lane saves nothing until its pool has a floor, and is sealed only with every saved lodgement mixed.
+//     Only after an accepted loss of entries can a lodgement cease to be saved; see loss.go.
 package ballotbox
 
 import (
@@ -49,6 +50,7 @@ type Box struct {
 	verdicts []record.Outcome
 
 	freshFromLoss bool
+	lost          map[int]federation.Lanes // by place on the roll: spent by a batch that was given up
 
 	pools   []pool                   // one for each lane
 	held    map[int]federation.Lanes // by place on the roll
@@ -92,7 +94,7 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
-		held: map[int]federation.Lanes{}, waiters: waiters{byPlace: map[int][]Waiter{}},
+		held: map[int]federation.Lanes{}, lost: map[int]federation.Lanes{}, waiters: waiters{byPlace: map[int][]Waiter{}},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))
@@ -147,6 +149,8 @@ func (b *Box) Judge(e replica.Entry) []byte {
 		return b.judgeLodged(f.lodged)
 	case kindMixed:
 		return b.judgeMixed(run, f.mix)
+	case kindLostBatch:
+		return b.judgeLostBatch(f.lost)
 	case kindHoldV2, kindIssueV2, kindUnopenedV2:
 		return b.judgeV2(e)
 	case kindClose, kindSecondedClose:
@@ -210,6 +214,8 @@ func (b *Box) Apply(e replica.Entry, effect []byte) Event {
 		event = b.applyOrder(r)
 	case kindLapse:
 		event = b.applyLapse(r)
+	case kindLostBatch:
+		event = b.applyLostBatch(r)
 	case effectLoss:
 		event = b.applyLoss()
 	default:

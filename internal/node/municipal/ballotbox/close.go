@@ -141,16 +141,12 @@ func (b *Box) applyClose(r *wire.Reader) Event {
 	b.lanes[lane].Recall(c.Evening)
 	b.orders.lanes[lane].Close()
 	requests = append(requests, b.closeV2(lane)...)
-	for _, g := range b.pools[lane].held() {
-		b.lanes[lane].Held(b.lodgingLane(lane).Request(g.member(b.roll)))
-		b.listed[g.voter] |= federation.Lane(lane)
-	}
+	cut := b.closePool(lane)
 	for _, q := range requests {
 		if voter := b.voterOf(&q); q.Lanes.Has(lane) && b.EntitledIn(voter).Has(lane) && !b.spent[voter].Has(lane) {
 			b.lanes[lane].NotServed(q)
 			b.listed[voter] |= federation.Lane(lane)
 		}
 	}
-	cut := b.cut(lane)
 	return Event{Closed: b.lanes[lane], Cut: cut, Complete: b.complete(lane)}
 }

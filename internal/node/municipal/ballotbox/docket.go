@@ -26,7 +26,7 @@ type Docket struct {
 	saved []int32  // how many each of those lanes had saved before
 
 	whole *record.Docket // or nil. Only turns touch it
-	// pinned says that a lane of it had saved nothing. It may then tell of other entries' lodgements, and stays whole.
+	// pinned says that a lane of it was below its floor. It may then tell of other entries' lodgements, and stays whole.
 	pinned bool
 }
 
@@ -51,7 +51,7 @@ func (b *Box) addDocket(e replica.Entry, hash sig.Digest, taken []lodger) *Docke
 		d.nths[i] = g.nth
 	}
 	for lane := range byLane(taken) {
-		d.saved, d.pinned = append(d.saved, int32(b.pools[lane].saved)), d.pinned || b.pools[lane].saved == 0
+		d.saved, d.pinned = append(d.saved, int32(b.pools[lane].saved)), d.pinned || b.pools[lane].isBelowFloor()
 	}
 	if isReplay := e.Data == nil; d.pinned || !isReplay {
 		d.whole = record.NewDocket(b.standingsAfter(taken))
@@ -64,6 +64,13 @@ func (b *Box) addDocket(e replica.Entry, hash sig.Digest, taken []lodger) *Docke
 		}
 	}
 	return d
+}
+
+// addPinnedDocket adds one that no entry of lodgements has given.
+func (b *Box) addPinnedDocket(whole *record.Docket) {
+	d := &Docket{box: b, hash: sha256.Sum256(whole.Body()), first: b.dockets.standings, whole: whole, pinned: true}
+	b.dockets.all = append(b.dockets.all, d)
+	b.dockets.hashes.Add(d.hash)
 }
 
 // Docket returns the docket with the log's latest word on a voter's lodgement in a lane, and

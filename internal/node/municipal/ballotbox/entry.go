@@ -33,6 +33,7 @@ const (
 	kindPulse   = 45
 
 	kindSecondedClose = 46 // its effect has kindClose
+	kindLostBatch     = 47
 
 	kindWithdrawal = 27 // up to release 0.9.0 it had kindOrder, under which no paper polls bar it
 )

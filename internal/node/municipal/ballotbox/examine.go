@@ -18,6 +18,7 @@ type finding struct {
 	closing *Close
 	order   *record.Order
 	mix     *mix
+	lost    *lostBatch
 }
 
 // Examine implements replica.Examiner. It only saves time: Judge finds the same without it.
@@ -55,6 +56,8 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 		return trusted, nil
 	case kind == kindVerdict:
 		return f, []func(){func() { f.verdict = b.checkVerdict(run, r.Rest()) }}
+	case kind == kindLostBatch:
+		return f, []func(){func() { f.lost = b.checkLostBatch(r.Rest()) }}
 	case kind == kindLodge && b.manifest.HasPools():
 		if b.keys == nil {
 			return nil, nil

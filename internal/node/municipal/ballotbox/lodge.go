@@ -142,8 +142,8 @@ func (b *Box) told(lane int, added []lodger) (_ []lodger, first int) {
 	switch p := &b.pools[lane]; {
 	case len(p.uncut)+len(added) < b.manifest.Mixing.Floor:
 		return added, record.Held
-	case p.saved == 0:
-		return slices.Concat(p.uncut, added), 0
+	case p.isBelowFloor():
+		return slices.Concat(p.uncut, added), p.saved
 	default:
 		return added, p.saved
 	}
@@ -198,9 +198,9 @@ func (b *Box) addToPool(lane int, added []lodger) {
 		}
 		p.saved++
 		b.spent[g.voter] |= federation.Lane(lane)
-		if first == 0 {
+		if len(told) > len(added) {
 			b.release(g.voter, lane)
 		}
 	}
-	p.uncut = append(p.uncut, added...)
+	p.uncut, p.isShort = append(p.uncut, added...), p.isShort && first == record.Held
 }

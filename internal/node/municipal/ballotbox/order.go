@@ -53,7 +53,7 @@ func (b *Box) newOrders() orders {
 		withdrew: map[int][]string{},
 	}
 	for lane, referendum := range b.own().Referenda {
-		voted := func(voter int) bool { return b.Spent(voter).Has(lane) }
+		voted := func(voter int) bool { return b.hasToken(voter, lane) }
 		o.lanes = append(o.lanes, laneOrders{Entitlements: record.NewEntitlements(b.manifest, b.office, referendum, b.roll, voted)})
 	}
 	return o

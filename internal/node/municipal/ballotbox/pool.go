@@ -14,6 +14,7 @@ import (
 // Until a floor of them stand together they are all held: they spend nothing, and can be
 // withdrawn. From then on each is saved as it comes, and has a position for good. The pool keeps
 // a floor back until the close, so every saved lodgement ends in a batch of at least that many.
+// Only a loss of entries can take it below the floor again; see loss.go.
 type pool struct {
 	uncut []lodger // in the order of their arrival
 	cuts  []*Cut   // that are not mixed yet, the oldest first
@@ -21,6 +22,10 @@ type pool struct {
 	mixed int
 	// standings has, by place on the roll, the number of the log's latest word on a lodgement, from 1.
 	standings []uint32
+
+	isShort  bool         // a lost batch has left it fewer than a floor behind its cuts
+	givenUp  []sig.Digest // batches that a majority has signed, and that will never be mixed
+	doubtful *Cut         // the last, if the close has cut it just after a loss of entries
 }
 
 // A lodger is what the box has in memory of a lodgement that is not mixed yet.
@@ -42,9 +47,11 @@ func (g lodger) member(roll *federation.Roll) lodging.Member {
 // A Pool counts the lodgements of a lane. Those that are mixed are among the saved.
 type Pool struct{ Held, Saved, Mixed int }
 
+func (p *pool) isBelowFloor() bool { return p.saved == 0 || p.isShort }
+
 // held returns the lodgements that have no position yet.
 func (p *pool) held() []lodger {
-	if p.saved > 0 {
+	if !p.isBelowFloor() {
 		return nil
 	}
 	return p.uncut
@@ -64,7 +71,7 @@ func (b *Box) Held(voter int) federation.Lanes { return b.held[voter] &^ b.Withd
 // the floor. A run would take the voters whom the held ones need.
 func (b *Box) BelowFloor() (lanes federation.Lanes) {
 	for lane := range b.pools {
-		if b.manifest.HasPools() && b.pools[lane].saved == 0 {
+		if b.manifest.HasPools() && b.pools[lane].isBelowFloor() {
 			lanes |= federation.Lane(lane)
 		}
 	}
@@ -79,10 +86,42 @@ func (b *Box) cut(lane int) (lanes federation.Lanes) {
 		if size == 0 {
 			return lanes
 		}
-		c := &Cut{Lane: lane, First: p.saved - len(p.uncut), box: b, lodgers: slices.Clone(p.uncut[:size])}
-		p.cuts, p.uncut, lanes = append(p.cuts, c), slices.Delete(p.uncut, 0, size), federation.Lane(lane)
+		b.cutOff(lane, size)
+		lanes = federation.Lane(lane)
 	}
 }
+
+// nextCut returns the batch of the oldest lodgements that are in none.
+func (b *Box) nextCut(lane, size int) *Cut {
+	p := &b.pools[lane]
+	return &Cut{Lane: lane, First: p.saved - len(p.uncut), box: b, lodgers: slices.Clone(p.uncut[:size])}
+}
+
+func (b *Box) cutOff(lane, size int) {
+	p := &b.pools[lane]
+	p.cuts = append(p.cuts, b.nextCut(lane, size))
+	p.uncut = slices.Delete(p.uncut, 0, size)
+}
+
+// closePool lists the held voters of a closed lane as not served, or else cuts the last batch and returns the lane.
+// Their ballots count as dropped only in a lane that has saved none.
+func (b *Box) closePool(lane int) (cut federation.Lanes) {
+	p, list := &b.pools[lane], b.lanes[lane].Held
+	if b.Tokens(lane) > 0 {
+		list = b.lanes[lane].NotServed
+	}
+	for _, g := range p.held() {
+		list(b.lodgingLane(lane).Request(g.member(b.roll)))
+		b.listed[g.voter] |= federation.Lane(lane)
+	}
+	if cut = b.cut(lane); cut != 0 && b.freshFromLoss && b.LogsLostBatches() {
+		p.doubtful = p.cuts[len(p.cuts)-1]
+	}
+	return cut
+}
+
+// IsCut reports whether a batch is still to be mixed.
+func (b *Box) IsCut(c *Cut) bool { return slices.Contains(b.pools[c.Lane].cuts, c) }
 
 // Cuts returns the first few of a lane's batches that are still to be mixed, in order.
 func (b *Box) Cuts(lane, most int) []*Cut {

@@ -18,8 +18,7 @@ import (
 // signList has a majority sign the list of a closed lane. Each replica that finds the lane stuck signs the same one.
 func (x *Mixer) signList(q *queue) {
 	switch {
-	case !q.listing:
-		q.listing = true
+	case q.listed == nil:
 		x.makeList(q)
 	case q.list != nil && q.list.Signatures == nil:
 		x.Cosign.Ask(record.PurposeBatchList, q.list.Body(), func(s federation.Statement) {
@@ -34,11 +33,17 @@ func (x *Mixer) signList(q *queue) {
 func (x *Mixer) makeList(q *queue) {
 	keys, cuts := x.Box.Keys(), x.Box.Cuts(q.lane, math.MaxInt)
 	list := &record.BatchList{Office: x.self.Office, Referendum: q.referendum, Keys: keys.Hash(), IDs: x.Box.MixedBatches(q.lane)}
+	last := cuts[len(cuts)-1]
+	q.listed = last
 	x.Host.Work(func() {
 		for _, cut := range cuts {
 			list.IDs = append(list.IDs, keys.Lane(q.referendum).BatchID(cut.Batch()))
 		}
-	}, func() { q.list = list })
+	}, func() {
+		if q.listed == last {
+			q.list = list
+		}
+	})
 }
 
 // BatchList returns the signed list of a closed lane that waits for a mix. It is api.ErrNotFound

@@ -1,0 +1,97 @@
+package ballotbox
+
+import (
+	"testing"
+
+	"referendum/internal/node/replica"
+	"referendum/lodging"
+	"referendum/record"
+	"referendum/record/recordtest"
+)
+
+// lostEntry returns the entry of a batch of the first voters in lane 0, which so many replicas have signed.
+func lostEntry(size, signers int) []byte {
+	f, lane := poolTown(), poolKeys().Lane(0)
+	var lodgements []lodging.Lodgement
+	for _, g := range new(firstDevices()[0])[:size] {
+		lodgements = append(lodgements, g.Lodgement)
+	}
+	batch, _ := lodging.NewBatch(0, lodgements)
+	signed := f.Majority(0, record.PurposeCut, record.CutBody(lane, batch))
+	return LostBatchEntry(record.ShowCut(poolKeys(), record.NewCut(lane, batch, f.Rolls[0], nil, signed.Signatures[:signers])))
+}
+
+func (l *log) acceptLoss() {
+	e := replica.Entry{Index: uint64(len(l.entries) + 1), Term: l.term, AcceptsLoss: true}
+	effect := l.Judge(e)
+	l.Apply(e, effect)
+	l.entries, l.effects = append(l.entries, e), append(l.effects, effect)
+}
+
+func TestALeaderCanGiveUpNoBatchButOneOfAnAcceptedLoss(t *testing.T) {
+	const kept = poolBatch - 1
+	l := newLogOf(t, newPoolBox)
+	l.lodge(0, 0, kept)
+	l.add(lostEntry(poolBatch, 2))
+	l.expectPool(0, Pool{Saved: kept})
+
+	l.acceptLoss()
+	l.add(lostEntry(poolBatch, 1))
+	l.add(lostEntry(kept, 2)) // which a close will cut again
+	l.expectPool(0, Pool{Saved: kept})
+
+	l.lodge(1, 0, 1)
+	l.add(lostEntry(poolBatch, 2))
+	l.expectPool(0, Pool{Saved: kept})
+}
+
+func TestThoseBehindALostBatchAreHeldUntilAFloorStandsAgain(t *testing.T) {
+	l := newLogOf(t, newPoolBox)
+	l.lodge(0, 0, poolBatch+3)
+	l.acceptLoss()
+	l.add(lostEntry(poolBatch, 2))
+	l.add(lostEntry(poolBatch, 2))
+	l.lodge(0, poolBatch+3, poolBatch+poolFloor-1)
+	l.expectPool(0, Pool{Held: poolFloor - 1, Saved: poolBatch})
+	for _, voter := range []int{poolBatch, poolBatch + 3} {
+		if said, _ := l.standing(voter, 0); !said.Held() || l.Held(voter) != 1 || l.Spent(voter) != 0 {
+			t.Errorf("voter %d is told %+v", voter, said)
+		}
+	}
+	if l.issues(poolRun(poolRoll - poolFloor)) {
+		t.Error("a run takes the voters whom the held ones need")
+	}
+	l.lodge(0, poolBatch+poolFloor-1, poolBatch+poolFloor)
+	l.expectPool(0, Pool{Saved: poolBatch + poolFloor})
+	if said, _ := l.standing(poolBatch, 0); said.Position != poolBatch || l.Held(poolBatch) != 0 || l.BelowFloor().Has(0) {
+		t.Errorf("the first behind the batch is told %+v", said)
+	}
+}
+
+// The cut that the close has made was signed too, and has all the members of the lost batch.
+func TestACutThatIsTakenBackDoesNotPassForALostBatch(t *testing.T) {
+	l := newLogOf(t, newPoolBox)
+	l.lodge(0, 0, poolBatch+3)
+	l.acceptLoss()
+	l.closeLane(0)
+	l.add(lostEntry(poolBatch, 2))
+	l.add(lostEntry(poolBatch+3, 2))
+	if l.expectPool(0, Pool{Held: 3, Saved: poolBatch}); len(l.Cuts(0, 2)) != 1 || l.Listed(poolBatch) != 1 {
+		t.Errorf("it has %d cuts, and lists the first behind the batch in %b", len(l.Cuts(0, 2)), l.Listed(poolBatch))
+	}
+}
+
+// An audit sees no ballot of such a voter, and so counts her card. The box must do the same.
+func TestAMemberOfABatchThatIsGivenUpCanVoteOnlyOnPaper(t *testing.T) {
+	l, desk := newLogOf(t, newPoolBox), recordtest.NewDesk(poolTown(), 0, 0)
+	l.lodge(0, 0, poolBatch-1)
+	l.acceptLoss()
+	l.add(lostEntry(poolBatch, 2))
+	l.add(LodgeEntry([]Lodgement{lodgementOf(0, 0, 0, 1), lodgementOf(0, poolBatch-1, 0, 1)}))
+	l.expectPool(0, Pool{})
+	l.add(OrderEntry(desk.Delegation()))
+	l.add(OrderEntry(desk.Registration(0)))
+	if _, isTold := l.standing(1, 0); isTold || !l.PaperIn(0).Has(0) {
+		t.Errorf("one still has a standing, or the other has paper only in %b", l.PaperIn(0))
+	}
+}
