@@ -17,6 +17,7 @@ const sound = {
   "a pool below its floor": / 19 {2}asked in time and were not served/,
   "true words beside the log": / 43 {2}lodged their ballot/,
   "a cut that one replica signed": / 43 {2}lodged their ballot/,
+  "a cut that the log lacks after an accepted loss": / 1 {2}towns went on after a loss of data/,
   "a docket that one replica signed": / 43 {2}lodged their ballot/,
   "a member left out": / 40 {2}lodged their ballot/,
 };
