@@ -18,9 +18,12 @@ The recorders' rule is untouched, so no two overlapping batches are mixed. Nor d
 | Count those who stay held as dropped below the floor | Not built. Seals allow that only where nothing counts. They are listed as not served, beside the mark of the loss |
 | Log the lost batch, and hold the rest | Chosen |
 
-**Tests.** `TestATownThatHasLostEntriesSealsAllThatItCanMix` has eight cases, and follows each later receipt into the audited total. `TestAMemberOfABatchThatWasGivenUpCannotStopTheSeal` has all the lost voters come again. Both fail without the fix.
+**Tests.** `TestATownThatHasLostEntriesSealsAllThatItCanMix` has eight cases, and follows each later receipt into the audited total. `TestAMemberOfABatchThatWasGivenUpCannotStopTheSeal` has all the lost voters come again. The second and seven of the cases fail without the fix. `ballotbox/loss_test.go` has what a lying leader can try.
+`TestATownTakesNoBallotWhileAClosedQuestionAwaitsItsLostBatch` failed with the first version, in which a ballot in an open question ended the doubt of a closed one.
 
 **Cost.** The members of a batch that is given up lose their online vote in that question, even those whose lodgements the town still had, and are told that they have voted. Fewer than a floor of old receipts can turn into held ballots. A lying majority of a town can now leave out a recorded batch without failing the audit, but only under a seal that says it has lost ballots, and each of those receipts still proves it.
+
+**On real processes** `keepers-borne-out-town-never-seals` now ends with a seal, and with no receipt that does not count. It still exits with 1, since it demands all 25 old ballots and gets 20. The other five stand behind a batch that may have been mixed, and only five more come. They can be mixed neither with that batch nor below the floor.
 
 **Still open.** A town that does not know of its loss gets no order, and so logs no such batch (*unnoticed-loss-stops-the-seal*). By the time that it is refused, new voters with receipts stand in the overlapping batch, and later batches may be recorded at their positions. Each start that needed a reading would have to wait for its recorders too, which would stop both towns of a federation of three while their parent recovers. Manifests 5 and 6 have no mark for the seal, and stay as they were.
 A batch that only a dark minority of the recorders has is not logged either. If that minority later offers it to the others first, the town stops as before.

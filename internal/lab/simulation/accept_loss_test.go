@@ -15,6 +15,8 @@ import (
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/node/holder"
+	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
 	"referendum/protocol"
 	"referendum/record"
@@ -75,14 +77,14 @@ func newTownThatHasLostABatch(t *testing.T, kept int) (_ *simulation.Simulation,
 	return newTownThatHasLostABatchUnder(t, federation.SteadyVersion, kept)
 }
 
-func newTownThatHasLostABatchUnder(t *testing.T, version, kept int) (_ *simulation.Simulation, lodge func(int), gone []int) {
-	spec := newSpec(1, 3, 100, []int{3, 3}, 1, hours{0, 3 * time.Minute})
+func newTownThatHasLostABatchUnder(t *testing.T, version, kept int, unused ...hours) (_ *simulation.Simulation, lodge func(int), gone []int) {
+	spec := newSpec(1, 3, 100, []int{3, 3}, 1, append([]hours{{0, 3 * time.Minute}}, unused...)...)
 	spec.Version = version
 	f := federationtest.New(spec)
 	s, last := newSimulation(t, simulation.Config{Seed: 1, Federation: f}), f.Office("N2")
 	lodge = func(n int) {
 		for _, v := range addHonest(s, n, time.Second, 2*time.Second) {
-			v.Lodge = true
+			v.Lodge, v.Choices = true, voter.Choices{0: v.Choices[0]}
 		}
 		s.Run(15 * time.Second)
 	}
@@ -198,7 +200,9 @@ func TestATownThatHasLostEntriesSealsAllThatItCanMix(t *testing.T) {
 			}
 			expectReceiptsKept(t, source, s.Voters[len(before):], c.sealed > poolBatch || c.kept < poolBatch && c.sealed > 0)
 			if c.kept >= poolBatch {
-				isBehind := func(v *simulation.Voter) bool { return v.Results[0].Receipt.Lodged.Position >= max(poolBatch, min(c.kept, c.sealed)) }
+				isBehind := func(v *simulation.Voter) bool {
+					return v.Results[0].Receipt.Lodged.Position >= max(poolBatch, min(c.kept, c.sealed))
+				}
 				expectReceiptsKept(t, source, slices.DeleteFunc(before, isBehind), true)
 			}
 		})
@@ -216,6 +220,25 @@ func expectReceiptsKept(t *testing.T, source api.Source, voters []*simulation.Vo
 		if found := voter.VerifyArchived(t.Context(), source, []*record.Receipt{result.Receipt})[0]; found.Err != nil || found.Standing != want {
 			t.Fatalf("the ballot of voter %d, who was told %v, has the standing %v: %v", v.Number, result.State, found.Standing, found.Err)
 		}
+	}
+}
+
+// The first question has closed on a doubtful cut, and the lost batch is slow to come. A ballot in the second would end the town's doubt.
+func TestATownTakesNoBallotWhileAClosedQuestionAwaitsItsLostBatch(t *testing.T) {
+	t.Parallel()
+	s, _, gone := newTownThatHasLostABatchUnder(t, federation.SteadyVersion, poolBatch+5, hours{0, 10 * time.Minute})
+	s.Run(4 * time.Minute)
+	s.Drop = func(e world.Event) bool {
+		answer, err := holder.ParseMessage(e.Body)
+		return e.Message == host.KindFromHolder && err == nil && answer.Topic == holder.Batch
+	}
+	restartOffices(s, gone...)
+	v := addHonest(s, 1, time.Second, 2*time.Second)[0]
+	v.Lodge, v.Choices = true, voter.Choices{1: v.Choices[1]}
+	s.Run(20 * time.Second)
+	s.Drop = nil
+	if s.Run(8 * time.Minute); s.Seal(leaf, 0) == nil {
+		t.Error("the first question has no seal")
 	}
 }
 
