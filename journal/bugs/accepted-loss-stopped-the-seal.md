@@ -21,6 +21,8 @@ The recorders' rule is untouched, so no two overlapping batches are mixed. Nor d
 **Tests.** `TestATownThatHasLostEntriesSealsAllThatItCanMix` has eight cases, and follows each later receipt into the audited total. `TestAMemberOfABatchThatWasGivenUpCannotStopTheSeal` has all the lost voters come again. The second and seven of the cases fail without the fix. `ballotbox/loss_test.go` has what a lying leader can try.
 `TestATownTakesNoBallotWhileAClosedQuestionAwaitsItsLostBatch` failed with the first version, in which a ballot in an open question ended the doubt of a closed one.
 
+**A second bug** showed once those tests made sure that the town had closed. A town that waited for its recorders never did, not even at its hard stop, so `recover` could not have counted it. Its leader dropped all notes of its doors, and a close needs their reports. It now drops only joins and answers. The doors also report that wait as trouble, so the town makes the time up, or its seal says that it could not count those whom it kept out.
+
 **Cost.** The members of a batch that is given up lose their online vote in that question, even those whose lodgements the town still had, and are told that they have voted. Fewer than a floor of old receipts can turn into held ballots. A lying majority of a town can now leave out a recorded batch without failing the audit, but only under a seal that says it has lost ballots, and each of those receipts still proves it.
 
 **On real processes** `keepers-borne-out-town-never-seals` now ends with a seal, and with no receipt that does not count. It still exits with 1, since it demands all 25 old ballots and gets 20. The other five stand behind a batch that may have been mixed, and only five more come. They can be mixed neither with that batch nor below the floor.

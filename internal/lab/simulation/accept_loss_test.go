@@ -74,9 +74,12 @@ func acceptLoss(s *simulation.Simulation, keepers ...int) {
 // The first batch is cut and recorded while one of three keepers is cut off. The town is then rebuilt from that one alone, by orders
 // for the other two. The log that it gets has so many lodgements.
 func newTownThatHasLostABatch(t *testing.T, kept int) (_ *simulation.Simulation, lodge func(int), gone []int) {
-	return newTownThatHasLostABatchUnder(t, federation.SteadyVersion, kept)
+	s, lodge, gone := newTownThatHasLostABatchUnder(t, federation.SteadyVersion, kept)
+	s.Drop = nil
+	return s, lodge, gone
 }
 
+// The keeper that is left has heard of the batch too. No recorder can show it to the town until the caller ends s.Drop.
 func newTownThatHasLostABatchUnder(t *testing.T, version, kept int, unused ...hours) (_ *simulation.Simulation, lodge func(int), gone []int) {
 	spec := newSpec(1, 3, 100, []int{3, 3}, 1, append([]hours{{0, 3 * time.Minute}}, unused...)...)
 	spec.Version = version
@@ -98,7 +101,10 @@ func newTownThatHasLostABatchUnder(t *testing.T, version, kept int, unused ...ho
 		killOffice(s, office)
 	}
 	backUpAndLose(s, leaf, diskLosses["wiped"])()
-	s.Drop = nil
+	s.Drop = func(e world.Event) bool {
+		answer, err := holder.ParseMessage(e.Body)
+		return e.Message == host.KindFromHolder && err == nil && answer.Topic == holder.Batch
+	}
 	s.Run(5 * time.Second)
 	acceptLoss(s, gone...)
 	s.Run(3 * time.Second)
@@ -176,11 +182,12 @@ func TestATownThatHasLostEntriesSealsAllThatItCanMix(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			s, lodge, gone := newTownThatHasLostABatch(t, c.kept)
+			s, lodge, gone := newTownThatHasLostABatchUnder(t, federation.SteadyVersion, c.kept)
 			before := slices.Clone(s.Voters)
 			if c.darkUntilTheClose {
-				s.Run(4 * time.Minute)
+				awaitFirstClose(t, s)
 			}
+			s.Drop = nil
 			restartOffices(s, gone...)
 			s.Run(5 * time.Second)
 			for _, v := range addHonest(s, c.later/2, time.Second, 2*time.Second) {
@@ -194,6 +201,9 @@ func TestATownThatHasLostEntriesSealsAllThatItCanMix(t *testing.T) {
 			if seal == nil || int(seal.Lodged) != c.sealed || !slices.Equal(seal.LossAt, []int{leaf}) {
 				t.Fatalf("the town's seal is %+v", seal)
 			}
+			if isMarked := seal.Uncounted > 0; isMarked != c.darkUntilTheClose {
+				t.Errorf("the seal says of %d offices that they could not count their lines", seal.Uncounted)
+			}
 			source := servedBy(t, s, federation.ReplicaID{Office: -1})
 			if report := must.Get(audit.Run(t.Context(), source, audit.Options{})); len(report.Findings) > 0 {
 				t.Errorf("the audit finds %v", report.Findings)
@@ -206,6 +216,15 @@ func TestATownThatHasLostEntriesSealsAllThatItCanMix(t *testing.T) {
 				expectReceiptsKept(t, source, slices.DeleteFunc(before, isBehind), true)
 			}
 		})
+	}
+}
+
+// awaitFirstClose waits until the hard stop, since the town has kept its voters out.
+func awaitFirstClose(t *testing.T, s *simulation.Simulation) {
+	t.Helper()
+	s.Run(s.Manifest.Referenda[0].Closes.Add(overtime + 5*time.Second).Sub(s.Wall()))
+	if phase := simulation.NodeOn(s.Leader(leaf)).Status().Referenda[0].Phase; phase != api.Closed {
+		t.Fatalf("the first question is %s", phase)
 	}
 }
 
@@ -227,11 +246,7 @@ func expectReceiptsKept(t *testing.T, source api.Source, voters []*simulation.Vo
 func TestATownTakesNoBallotWhileAClosedQuestionAwaitsItsLostBatch(t *testing.T) {
 	t.Parallel()
 	s, _, gone := newTownThatHasLostABatchUnder(t, federation.SteadyVersion, poolBatch+5, hours{0, 10 * time.Minute})
-	s.Run(4 * time.Minute)
-	s.Drop = func(e world.Event) bool {
-		answer, err := holder.ParseMessage(e.Body)
-		return e.Message == host.KindFromHolder && err == nil && answer.Topic == holder.Batch
-	}
+	awaitFirstClose(t, s)
 	restartOffices(s, gone...)
 	v := addHonest(s, 1, time.Second, 2*time.Second)[0]
 	v.Lodge, v.Choices = true, voter.Choices{1: v.Choices[1]}

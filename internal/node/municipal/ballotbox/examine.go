@@ -57,7 +57,7 @@ func (b *Box) question(e replica.Entry) (f *finding, checks []func()) {
 	case kind == kindVerdict:
 		return f, []func(){func() { f.verdict = b.checkVerdict(run, r.Rest()) }}
 	case kind == kindLostBatch:
-		return f, []func(){func() { f.lost = b.checkLostBatch(r.Rest()) }}
+		return f, []func(){func() { f.lost = b.checkLostBatch(r) }}
 	case kind == kindLodge && b.manifest.HasPools():
 		if b.keys == nil {
 			return nil, nil

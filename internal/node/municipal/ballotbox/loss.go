@@ -68,8 +68,8 @@ type lostBatch struct {
 }
 
 // checkLostBatch is costly, and may run outside any turn. It returns nil for a false entry.
-func (b *Box) checkLostBatch(shown []byte) *lostBatch {
-	keys, cut, err := record.OpenShownCut(b.manifest, shown, nil)
+func (b *Box) checkLostBatch(r *wire.Reader) *lostBatch {
+	keys, cut, err := record.OpenShownCut(b.manifest, r.Rest(), nil)
 	if err != nil || cut.Office != b.office {
 		return nil
 	}
