@@ -165,7 +165,7 @@ var plantedBugs = []struct {
 		ballotboxDir + "second.go", "return kind == kindClose", "@ && !BUG",
 	}}},
 	{"a close that lists only whom its leader names", "TestALeaderCannotHideAVoter", lieWorks, []patch{{
-		ballotboxDir + "close.go", "range b.pools[lane].held() {", "@ if BUG { break }",
+		ballotboxDir + "pool.go", "range p.held() {", "@ if BUG { break }",
 	}}},
 
 	{"a device that takes any deal", "TestADeviceTakesNoFalseKeys/dealt", lieWorks, []patch{{
