@@ -274,3 +274,12 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestNoMovePutsATownWithItsHoldersOperator` | It was marked | That only a named operator who runs no counterpart passes | Not yet |
 | Tests that give a whole row of the results' CSV | It has the column `losses` | The same, with that column | Not yet |
 | `audit.TestTheAuditOfPaperAndTheResultsFollowAPlainModel` | It had no groups or extensions, and read one form | Its 37 stories as before, 37 more, and every form | Not yet |
+
+### Tests that changed when a town could seal after an accepted loss
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `TestTownThatHasLostARecordedBatchGivesNoMoreReceipts` | It demanded that such a town stop for good, which was [the bug](bugs/accepted-loss-stopped-the-seal.md) | The same under manifest 6, where that still holds. Under 7 the town must seal, and keep each later receipt | Not yet |
+| `TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain` | It was marked | It is the first case of `TestATownThatHasLostEntriesSealsAllThatItCanMix`, which also audits the seal and checks the receipts | Not yet |
+| The mark of `TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost` | It named an accepted loss, and the test gives no order | The test is unchanged, and still fails. Its mark is *unnoticed-loss-stops-the-seal* | Not yet |
+| The planted bug *a close that lists only whom its leader names* | Its line has moved to `pool.go` | The same | Not yet |

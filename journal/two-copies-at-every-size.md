@@ -61,6 +61,12 @@ With the old rules put back, the first and the last fail at their default seeds.
 
 The same three storms later played seeds 940,001 to 945,000, with the check that a replica is ready only with every entry that had counted at its start. None lost or forked an entry.
 Three of the first 3,750 seeds of `TestStormWithALiarBesideOldDisks` [failed that check](bugs/liar-hid-entries-from-a-restored-replica.md), and after the fix all 5,000 passed. The other two storms played 3,750 seeds before that fix and 1,250 after it, and passed all.
+After peers began to [carry the keepers' word](bugs/follower-without-uplink-cost-the-spare.md), the three played seeds 1,260,001 to 1,265,000 with that check. All 15,000 runs passed, in 186, 246 and 131 s on four shared cores:
+
+```text
+go test ./internal/node/replica -run 'TheRestoreOfAnOperator|ALiarUnderAnOrder|ALiarBesideOldDisks$' -seeds 1260001-1265000 -timeout 0
+```
+
 No storm has a liar beside a restored keeper, since [that still forks the log](liar-beside-an-old-disk.md#the-last-two-cases).
 
 ## Other costs
@@ -75,6 +81,16 @@ No storm has a liar beside a restored keeper, since [that still forks the log](l
 ## What came later
 
 A town that accepts a loss now [asks its recorders](bugs/accepted-loss-gave-doomed-receipts.md), and a single replica that restarts [asks its keepers](bugs/liar-hid-entries-from-a-restored-replica.md).
+
+## The worst bugs of 0.11.0 about saved ballots
+
+| Name | Where it stands |
+| --- | --- |
+| *one-copy-without-an-order*, *restart-skips-the-only-copies*, *one-operators-restore-loses-ballots*, *leave-out-after-a-restore* | Fixed by this rule. Their scripts pass |
+| *liar-forks-a-federation-of-three* | Fixed without an order, which [the model](liar-beside-an-old-disk.md#a-model-with-a-liar) bears out. Under one it is part of the next row |
+| *liar-beside-an-old-disk* | Two cases are open, each after [a rule was built and failed](liar-beside-an-old-disk.md#the-last-two-cases) |
+| *lost-entry-fails-the-whole-town* | Its script passes, since the loss no longer happens, and a town [seals after an accepted one](bugs/accepted-loss-stopped-the-seal.md). After a loss beyond the guarantees that nobody notices, it is open, and nothing has been built |
+| *receipts-not-shown-after-a-power-loss* | No loss was ever known. [Two later runs with a power cut](power-cut-runs.md) found each of 1.4 and 1.6 million voters' receipts in the total |
 
 ## Older scripts that now need an order
 

@@ -7,6 +7,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A word in a certificate's reason was taken for consent](a-reason-was-taken-for-consent.md)
 - [Abstentions won a plurality](abstentions-won-a-plurality.md)
 - [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
+- [A town that had accepted a loss could not seal](accepted-loss-stopped-the-seal.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
@@ -196,6 +197,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A last voter was cut off, and her door never noticed](last-voter-was-cut-off-unnoticed.md)
 - [A late answer halted a vote, or took the screen](late-answers-overtook-the-voter.md)
 - [`roll confirm` took a correction after the opening](late-correction.md)
+- [`leave-out` did not say that a loss after the online close leaves no mark](late-loss-had-no-mark.md)
 - [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
 - [A withdrawal that became known after the total was certified as carried](late-withdrawal-was-certified.md)
@@ -266,6 +268,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A mover was admitted as a newcomer, and a reused tray passed a second card](mover-as-newcomer-and-reused-tray.md)
 - [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
 - [An office closed on a crowd behind a narrow link](narrow-link-leaves-voters-in-no-count.md)
+- [A town paced the copy of the replica that it waited for](needed-replica-was-paced.md)
 - [Small counts were published without need](needless-small-counts.md)
 - [A tie-break that decides nothing can have a few ballots opened](needless-tie-break-is-counted.md)
 - [An office in the same building hid an outage of the uplink](neighbour-behind-the-same-line.md)
