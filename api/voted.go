@@ -15,6 +15,8 @@ func VotedName(credential sig.PublicKey) string { return VotedDir + hex.EncodeTo
 // Voted is one replica's unsigned word on where a credential has its token.
 type Voted struct {
 	Referenda []string `json:"referenda"` // ids
+	// Held has the ids of those in which its ballot waits for the floor, or was waiting at the close.
+	Held []string `json:"held,omitempty"`
 	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string `json:"paper,omitempty"`
 	// Cancelled has the ids of those in which an order has taken the credential's right to vote online, for paper or any other cause.
@@ -32,6 +34,7 @@ type Voted struct {
 // Rights are what orders have left one credential.
 type Rights struct {
 	Paper      []int // the referenda in which its resident votes on paper
+	Held       []int
 	Cancelled  []int
 	NotAsked   []int
 	NotServed  []int

@@ -27,7 +27,7 @@ var ErrNoCheckCodes = errors.New("this vote was set up before release 0.11.0, an
 type Verdict uint8
 
 const (
-	// Unmatched is an alarm. The credential has a ballot, and none of the check codes gives it.
+	// Unmatched means that the credential has a ballot, and none of the check codes gives it. That is an alarm if they include that visit's.
 	Unmatched Verdict = iota
 	// NotVoted is an alarm if the first device said that this ballot was saved or held.
 	NotVoted
@@ -48,6 +48,8 @@ type Checked struct {
 	Fate Standing
 	// Failed is the office that was recorded as failed, if the Fate is Uncounted.
 	Failed int
+	// Closed says that every replica which has answered has closed the referendum online.
+	Closed bool
 }
 
 // CheckCodes returns the codes with which a second device finds the ballots of some results that are saved, held or dropped below the floor.
@@ -97,7 +99,7 @@ func Check(ctx context.Context, config Config, transport Transport, codes ...rec
 	checked := checker.Verdicts(codes...)
 	for i := range checked {
 		c := &checked[i]
-		c.Fate = enquiry.Fate(c.Referendum)
+		c.Fate, c.Closed = enquiry.Fate(c.Referendum), config.office().LanesOf(c.Referendum)&heard.open == 0
 		if office, found := failed[c.Referendum]; found && c.Fate == Pending && c.Verdict == Shown {
 			c.Fate, c.Failed = Uncounted, office
 		}
@@ -122,8 +124,9 @@ func (c *Config) failures(ctx context.Context, web Web, now time.Time) map[int]i
 
 // A hearsay is what any one replica's briefing has said. It only decides what else is asked.
 type hearsay struct {
-	badNews bool          // a ballot does not count
-	ahead   time.Duration // how far the replica's clock is ahead of this device's, or 0
+	badNews bool             // a ballot does not count
+	ahead   time.Duration    // how far the replica's clock is ahead of this device's, or 0
+	open    federation.Lanes // have not closed
 }
 
 // gather asks a majority of the replicas, and one more whenever those do not suffice or are late.
@@ -149,7 +152,7 @@ func (q enquirer) gather(ctx context.Context, checker *Checker) (heard hearsay, 
 		case a := <-answers:
 			if awaited--; a.err == nil {
 				a.err = checker.Take(a.keys, a.frames)
-				heard = hearsay{heard.badNews || a.badNews, max(heard.ahead, a.ahead)}
+				heard = hearsay{heard.badNews || a.badNews, max(heard.ahead, a.ahead), heard.open | a.open}
 			}
 			if failure = cmp.Or(a.err, failure); a.err != nil || awaited == 0 && !checker.complete() {
 				ask(1)
@@ -208,7 +211,8 @@ func (q enquirer) askToCheck(ctx context.Context, replica federation.ReplicaID) 
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })() // which only makes Receive return
 	e := q.enquiryOf(&briefing, time.Now())
 	badNews := slices.ContainsFunc(q.Referenda(), func(r int) bool { return e.Fate(r) != Pending })
-	a := checkAnswer{hearsay: hearsay{badNews, max(e.Skew, 0)}, keys: briefing.Keys}
+	open := slices.DeleteFunc(q.Referenda(), func(r int) bool { return e.Hours[r] == AfterClose })
+	a := checkAnswer{hearsay: hearsay{badNews, max(e.Skew, 0), q.office().LanesOf(open...)}, keys: briefing.Keys}
 	for err = conn.Send(protocol.NewCheck(q.Manifest, &q.Key).Frame()); err == nil; {
 		var frame []byte
 		frame, err = receive(q.Manifest, conn)

@@ -61,7 +61,7 @@ type count struct {
 	lodged    *api.Lodged
 	closed    api.ClosedBatch // in place of the Range, from an office that waits for its holders
 	failed    *int            // an office on the way whose parent has recorded it as failed, and has not sealed yet
-	overruled Standing        // Withdrawn or VoteWithdrawn, if a majority of an office without a seal says so
+	overruled Standing        // Withdrawn, VoteWithdrawn or BelowFloor, if a majority of an office without a seal says so
 	missing   error           // why the lowest seal that the chain lacks could not be had, if anything went wrong
 }
 

@@ -32,16 +32,21 @@ func (c *count) askOverruled(ctx context.Context, offices onWeb, id batchID) {
 		return
 	}
 	question := offices.manifest.Referenda[id.referendum].ID
+	has := func(ids []string) bool { return slices.Contains(ids, question) }
+	ballotIs := func(so func(api.Voted) bool) bool {
+		return offices.majoritySays(ctx, id.office, func(r api.Reader) bool {
+			var voted api.Voted
+			return readJSON(r, api.VotedName(id.lodged.Credential), &voted) && !has(voted.Referenda) && so(voted)
+		})
+	}
 	switch {
 	case offices.majoritySays(ctx, id.office, func(r api.Reader) bool { return saysWithdrawn(r, question) }):
 		c.overruled = VoteWithdrawn
 	case id.lodged == nil || !id.lodged.Held():
-	case offices.majoritySays(ctx, id.office, func(r api.Reader) bool {
-		var voted api.Voted
-		return readJSON(r, api.VotedName(id.lodged.Credential), &voted) &&
-			!slices.Contains(voted.Referenda, question) && slices.Contains(voted.Cancelled, question)
-	}):
+	case ballotIs(func(v api.Voted) bool { return has(v.Cancelled) || has(v.Paper) }):
 		c.overruled = Withdrawn
+	case ballotIs(func(v api.Voted) bool { return has(v.Held) && has(v.NotServed) }): // open paper polls keep the seal back
+		c.overruled = BelowFloor
 	}
 }
 

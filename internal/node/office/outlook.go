@@ -16,7 +16,8 @@ func (n *Node) Brief(credential sig.PublicKey) (annex.Ballots, error) {
 	}
 	box, voter, err := n.find(credential)
 	if err == nil {
-		ballots.Outlook = protocol.Outlook{Withdrawn: box.WithdrawnIn(), Cancelled: box.CancelledIn(voter) &^ box.WithdrawnIn(), BelowFloor: box.BelowFloor()}
+		cancelled := box.CancelledIn(voter) | box.PaperIn(voter) // paper may be taken after the online close
+		ballots.Outlook = protocol.Outlook{Withdrawn: box.WithdrawnIn(), Cancelled: cancelled &^ box.WithdrawnIn(), BelowFloor: box.BelowFloor()}
 	}
 	return ballots, err
 }

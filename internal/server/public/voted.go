@@ -22,7 +22,7 @@ func (h *Handler) voted(q query) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(api.Voted{
-		Referenda: h.ids(referenda), Paper: h.ids(rights.Paper), Cancelled: h.ids(rights.Cancelled),
+		Referenda: h.ids(referenda), Held: h.ids(rights.Held), Paper: h.ids(rights.Paper), Cancelled: h.ids(rights.Cancelled),
 		NotAsked: h.ids(rights.NotAsked), NotServed: h.ids(rights.NotServed), Reinstated: rights.Reinstated, Withdrew: rights.Withdrew,
 	})
 }

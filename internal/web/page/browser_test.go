@@ -136,6 +136,9 @@ func TestBrowser(t *testing.T) {
 		{"a second device", village, (*polling).checkOnASecondDevice},
 		{"a floor and cancelled codes", village, (*polling).warnAndCancel},
 		{"a withdrawn vote", village, (*polling).withdrawTheVote},
+		{"what stays on the device", village, (*polling).keepCheckCodes},
+		{"paper and late news", villageWithPaperPolls, (*polling).tellOfPaper},
+		{"a later question", villageInTwoRounds, (*polling).checkALaterQuestion},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
 	if long.Wanted() {

@@ -63,6 +63,7 @@ func (s *polling) checkOnASecondDevice(t *testing.T) {
 	p.says("Your choice: no")
 	p.photograph("check-code")
 	p.awaitForgetting()
+	p.click("#leave")
 	p.reload()
 	p.signIn(ann)
 	p.says("Saved, with a receipt")
@@ -90,6 +91,7 @@ func (s *polling) checkOnASecondDevice(t *testing.T) {
 
 	_, code = vote(swapped, flip+fmt.Sprintf(showNo, fmt.Sprintf("visit.checkCodes = [%q]", annsCode)))
 	checker = check("de", swapped, code)
+	checker.click("#same-visit")
 	checker.says("Achtung: Ein Stimmzettel passt nicht")
 	checker.photograph("alarm")
 	check("fr", ann, annsCode[1:]).says("Ce code de vérification est incorrect")

@@ -231,10 +231,11 @@ func imported(name string) string {
 
 const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads) => window.pads = pads.length)`
 
-// keepsNothing waits until the browser holds no code, and no note of a vote but that it has just ended.
+// keepsNothing waits until the browser holds no code, and no note of a vote but that it has just ended, and a check code that is on the screen.
 func (p *tab) keepsNothing() {
 	p.t.Helper()
-	p.until(`[...Object.entries(sessionStorage), ...Object.entries(localStorage)].every(([name, note]) => name == "language" || name.startsWith("cast ") && JSON.parse(note).outcome)`)
+	p.until(`[...Object.entries(sessionStorage), ...Object.entries(localStorage)].every(([name, note]) => name == "language" ||
+		name.startsWith("check ") && document.body.innerText.includes(note) || name.startsWith("cast ") && JSON.parse(note).outcome)`)
 	p.run("window.pads = undefined")
 	p.await("rid of every pad", func() bool {
 		p.run(countPads)

@@ -43,7 +43,7 @@ interface Second {
   office: string;
   /** As in Visit. They are never stored. */
   receipts: string;
-  found: { referendum: number; state: "saved" | "held" | "notVoted" | "alarm" | "withdrawn" | "voteWithdrawn" | "belowFloor" | "uncounted"; choice?: number; failed?: string }[];
+  found: { referendum: number; paper: boolean; state: "saved" | "held" | "notVoted" | "missed" | "unmatched" | "withdrawn" | "voteWithdrawn" | "belowFloor" | "uncounted"; choice?: number; failed?: string }[];
 }
 
 /** Keeps bytes by name. Calls take effect in order, and a put is on the disk once its promise is fulfilled. */
@@ -137,6 +137,8 @@ interface Check {
   standing: "held" | "pending" | "withdrawn" | "reinstated" | "voteWithdrawn" | "belowFloor" | "counted" | "uncounted" | "unreachable" | "otherVote" | "heldOtherVote" | "broken" | "displaced";
   /** Its total has offices whose vote was withdrawn. */
   withdrawals: boolean;
+  /** As in Question. */
+  paper: boolean;
   office: string;
   seals: { office: string; ballots: number; noAnswer: number }[];
 }

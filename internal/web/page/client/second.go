@@ -30,11 +30,12 @@ type secondView struct {
 type foundView struct {
 	Referendum int    `json:"referendum"`
 	State      string `json:"state"`
+	Paper      bool   `json:"paper"`
 	Choice     *int   `json:"choice,omitempty"`
 	Failed     string `json:"failed,omitempty"` // the name of the office, if the state is "uncounted"
 }
 
-// checkChoices takes a code, and the check codes as typed, one a line.
+// checkChoices takes a code, and the check codes as typed.
 func (c *client) checkChoices(args []js.Value) (any, error) {
 	v, err := c.visitOf(args[0].String())
 	if err != nil {
@@ -54,7 +55,7 @@ func (c *client) checkChoices(args []js.Value) (any, error) {
 	view := secondView{Office: m.Offices[v.config.Office].FullName(), Found: []foundView{}}
 	var results []voter.Result
 	for _, checked := range found {
-		one := foundView{Referendum: checked.Referendum, State: stateOfChecked(checked)}
+		one := foundView{Referendum: checked.Referendum, State: stateOfChecked(checked), Paper: hasPaperPolls(m, checked.Referendum)}
 		if checked.Verdict == voter.Shown {
 			one.Choice, results = shownChoice(checked.Choice), append(results, voter.Result{Receipt: checked.Receipt})
 		}
@@ -72,9 +73,11 @@ func (c *client) checkChoices(args []js.Value) (any, error) {
 func stateOfChecked(c voter.Checked) string {
 	switch {
 	case c.Verdict == voter.Unmatched:
-		return "alarm"
+		return "unmatched"
 	case c.Fate != voter.Pending:
 		return standingNames[c.Fate]
+	case c.Verdict == voter.NotVoted && c.Closed:
+		return "missed"
 	case c.Verdict == voter.NotVoted:
 		return "notVoted"
 	case c.Receipt.Held():

@@ -152,6 +152,10 @@ func milliseconds(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
 func held(result voter.Result) bool { return result.State == voter.Held }
 
+func hasPaperPolls(m *federation.Manifest, referendum int) bool {
+	return !m.Referenda[referendum].PaperCloses.IsZero()
+}
+
 func barredBy(enquiry voter.Enquiry, referendum int) string {
 	switch {
 	case slices.Contains(enquiry.Withdrawn, referendum):
@@ -213,7 +217,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 		view.Questions = append(view.Questions, questionView{
 			Referendum: i, Opens: milliseconds(opens), LastCall: milliseconds(m.Mixing.LastCallBefore(closes)), Closes: milliseconds(closes),
 			Hours: hours(i), Used: slices.Contains(enquiry.Voted, i), Held: slices.Contains(enquiry.Held, i), Result: answers[i],
-			Barred: barredBy(enquiry, i), BelowFloor: slices.Contains(enquiry.BelowFloor, i), Paper: !m.Referenda[i].PaperCloses.IsZero(),
+			Barred: barredBy(enquiry, i), BelowFloor: slices.Contains(enquiry.BelowFloor, i), Paper: hasPaperPolls(m, i),
 		})
 	}
 	return view

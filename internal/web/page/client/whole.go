@@ -88,6 +88,7 @@ type checkView struct {
 	Referendum  int        `json:"referendum"`
 	Own         bool       `json:"own"` // the code has shown that the ballot is its voter's
 	Choice      *int       `json:"choice,omitempty"`
+	Paper       bool       `json:"paper"`
 	Standing    string     `json:"standing"`
 	Office      string     `json:"office"`
 	Seals       []sealView `json:"seals"`
@@ -107,6 +108,7 @@ var standingNames = [...]string{
 
 func checkViewOf(m *federation.Manifest, receipt *record.Receipt, found voter.Verification, err error) checkView {
 	view := checkView{Referendum: receipt.Cast.Referendum, Standing: standingNames[found.Standing], Office: m.Offices[found.Office].FullName(), Seals: []sealView{}}
+	view.Paper = hasPaperPolls(m, view.Referendum)
 	switch {
 	case errors.Is(err, voter.ErrBroken):
 		view.Standing = "broken"

@@ -5,7 +5,7 @@
 //   texts, client               questions in words, and the WebAssembly client
 //   pads, tab-lock              erasable secrets, and which tab may act
 //   ledger                      the list of votes that the tabs share
-//   casting                     votes that were cast, and go on whatever the screen shows
+//   casting, check-codes        votes that were cast, and go on whatever the screen shows; what a tab keeps of them
 //   booth                       the voter at the screen, and when they are forgotten
 //   flow                        which screen a voter's action leads to
 //   receipts                    the buttons that two screens share

@@ -1,11 +1,12 @@
 // The booth holds all that the screen knows of the voter who is at it. It is emptied
 // when they finish, leave the page or stay idle, so that the next user of the device
-// finds nothing of theirs, not even with Back.
+// sees nothing of theirs, not even with Back.
 //
 // A browser has one booth: whatever is entered in one tab empties it in all the others. Nobody
 // can cast or stop a vote without entering its code. So no tab is left showing a choice to the
 // next user, or saying something of a vote that another tab has since changed.
 
+import { eraseCheckCodes, keepCheckCodes } from "./check-codes.js";
 import { loadedClient } from "./client.js";
 import { button, element, part, show, shown } from "./dom.js";
 import { text } from "./language.js";
@@ -33,6 +34,7 @@ import { recall, remember } from "./storage.js";
  * @property {Visit} [forgotten] the last whose answers the wallet has forgotten, or is about to
  * @property {string} [checkCode] as typed on a second device
  * @property {Second} [found] what that has shown
+ * @property {"alarm" | "notChecked"} [unmatched] what its voter has said of the ballots that the check code does not give
  * @property {{ receipts: string, checks: Check[] }} [checked]
  * @property {Set<string>} steps the states that Back and Forward lead to
  */
@@ -130,6 +132,7 @@ function leave(notice = "") {
 /** @param {Visit} visit */
 export function admit(visit) {
   const earlier = booth.visit;
+  visit.checkCodes = keepCheckCodes(visit);
   if (earlier?.wallet !== visit.wallet) {
     booth.picks.clear();
   } else { // the wallet forgets an answer as soon as it is shown, and the screen only when its voter leaves
@@ -178,6 +181,10 @@ function draw(state, notice = "") {
   });
 }
 
+/** A voter who presses it with her check code on the screen has finished with that. */
 export function leaveButton(key = "leave") {
-  return button("leave", text(key), () => leave());
+  return button("leave", text(key), () => {
+    if (document.querySelector(".check-code")) eraseCheckCodes(visitInBooth().wallet);
+    leave();
+  });
 }

@@ -38,6 +38,7 @@ function cardOf({ wallet, entry: { number, time, outcome }, state }) {
     paragraph(text("casting.time", { time: new Date(time - time % 60_000) }), "quiet"),
     state === "needsCode" && paragraph(text("casting.needsCodeHelp")),
     outcome && paragraph(text("casting.details")),
+    state !== "stopped" && paragraph(text("keeps")),
     casting ? spaceFor(paragraph(progressOf(casting))) : !outcome && underWay.has(wallet) && paragraph(text("wait.otherTab")),
     element("div", { class: "actions minor" },
       Boolean(casting?.error) && button(`again-${number}`, text("again"), () => void run(wallet)),

@@ -113,8 +113,8 @@ export async function attempt(action) {
     await action();
   } catch (error) {
     part("problem").textContent = explain(error);
-    // If the display is too short for both the code and its problem, the problem goes right below the code.
-    const field = document.getElementById("code");
+    // If the display is too short for both a code and its problem, the problem goes right below that code.
+    const field = document.getElementById(/** @type {Problem | undefined} */ (error)?.key === "checkCode" ? "check-code" : "code");
     if (field && part("problem").getBoundingClientRect().bottom - field.getBoundingClientRect().top > innerHeight) field.after(part("problem"));
     part("problem").scrollIntoView({ block: "nearest" });
   }

@@ -153,7 +153,7 @@ export async function stop() {
 
 /**
  * Has the wallet forget the answers that are in view. To wait until the voter leaves would be too late, since a tab
- * that is closed writes nothing. An answer that came while nobody looked stays until its voter has seen its check code.
+ * that is closed writes nothing. An answer that came while nobody looked stays until its voter has seen it, and its card says so.
  */
 export async function forgetSeen() {
   const [voter, { visit, code }] = [booth, booth];
@@ -185,7 +185,7 @@ export async function watchHeld() {
   if (!visit || !showing() || !holds(visit) || visit.unkept) return;
   voter.askAt ??= Date.now() + askEveryMs;
   const news = await askAgain(voter);
-  const settled = news?.questions.some(({ result, held, hours }) => result?.state === "held" && (!held || hours === "closed"));
+  const settled = news?.questions.some(({ held, hours }, i) => visit.questions[i].result?.state === "held" && (!held || hours === "closed"));
   if (settled && showing()) await signIn("look", showing).catch(() => {}); // the screen stays, and the office is asked again
 }
 
@@ -220,7 +220,7 @@ export async function checkChoices() {
   const [voter, wanted] = [booth, lastPress()];
   const found = await (await wholeClient()).checkChoices(voter.code, voter.checkCode ?? "");
   if (voter !== booth || !wanted()) return;
-  booth.found = found;
+  [booth.found, booth.unmatched] = [found, undefined];
   go("found");
 }
 

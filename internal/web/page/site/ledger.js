@@ -23,7 +23,7 @@ const shownAfterMs = 10 * 60_000;
 /** For this long after Cast a tab that has vanished may be back. The browser may only have discarded it. */
 const expectedBackMs = 60 * 60_000;
 /** A page that its user has closed or left keeps its codes only for this long, which allows for a reload. */
-const reloadMs = 45_000;
+export const reloadMs = 45_000;
 /** A page is hidden as it is left, a moment before it ends. */
 const leavingMs = 1000;
 

@@ -9,7 +9,7 @@ import { hoursOf, questionCard } from "./texts.js";
 
 /** @param {Question} question */
 function stateOf({ result, used, held, barred, hours }) {
-  if (barred === "voteWithdrawn" || (barred && !result)) return barred;
+  if (barred === "voteWithdrawn" || (barred && result?.state !== "saved")) return barred;
   if (result?.state === "notKnown" && result.lodged && ["cancelled", "noLongerHeld"].includes(result.problem?.key ?? "")) return "withdrawn";
   if (result && result.state !== "notSaved") return result.state;
   const problem = result?.problem?.key;
@@ -40,15 +40,15 @@ export function drawDone() {
   const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
   const remains = states.includes("early") || mayBegin(visit);
   return [text(`done.${title}`),
+    (saved || states.includes("held")) && checkCodeCard(visit), // first, so that it is in view on a phone
     otherVote && paragraph(text("done.otherVote", { office }), "card notice"),
     states.includes("voteWithdrawn") && paragraph(text("problem.voteWithdrawn"), "card notice"),
-    states.includes("cancelled") && paragraph(text("problem.cancelled"), "card notice"),
+    states.includes("cancelled") && paragraph(text(saved || states.includes("elsewhere") ? "done.cancelledRest" : "problem.cancelled"), "card notice"),
     remains && !otherVote && (saved || held.length > 0) && paragraph(text("done.remains"), "card notice"),
     states.includes("elsewhere") && paragraph(text("done.elsewhereHelp", { office }), "card notice"),
     states.includes("heldElsewhere") && paragraph(text("done.heldElsewhereHelp", { office }), "card notice"),
     held.length > 0 && heldHelp(visit, held, !remains && !states.includes("notKnown") && !states.includes("withdrawn")),
     ...questions.map((question, i) => cardOf(question, states[i])),
-    (saved || states.includes("held")) && checkCodeCard(visit),
     questions.some(({ result }) => result?.lodged && ["saved", "held"].includes(result.state)) && paragraph(text("done.lodged"), "quiet"),
     receipts !== "" && (visit.unkept ? paragraph(text("done.unkept"), "card notice") : paragraph(text(saved ? "done.keep" : "done.keepHeld"), "quiet")),
     actions(
@@ -63,7 +63,7 @@ export function drawDone() {
  * It links to no checker, because a false page would link to a false one.
  * @param {Visit} visit
  */
-function checkCodeCard({ checkCodes, questions }) {
+export function checkCodeCard({ checkCodes, questions }) {
   const forgotten = questions.some(({ result }) => result && result.choice === undefined);
   return (checkCodes.length > 0 || forgotten) && element("section", { class: "card" },
     checkCodes.length > 0 && element("h2", {}, text("done.checkCode")),
@@ -102,9 +102,10 @@ function cardOf(question, state) {
     paragraph(text(`question.${state}`), voted ? "good" : state === "early" || state === "open" ? "" : "bad"),
     !voted && result?.problem && result.problem.key !== "closed" && paragraph(explain(result.problem)),
     state === "refused" && !result?.problem && paragraph(text("problem.stranded")),
-    state === "refused" && question.paper && (result?.problem?.key ?? "stranded") === "stranded" && paragraph(text("problem.strandedPaper")),
     state === "keptOut" && paragraph(text(`notice.${result?.problem?.notice}`)),
     state === "late" && paragraph(text("hours.lateHelp")),
     state === "missed" && result && paragraph(text("question.absent")),
+    question.paper && (state === "refused" ? (result?.problem?.key ?? "stranded") === "stranded" : state === "missed" || state === "keptOut") &&
+      paragraph(text("problem.strandedPaper")),
     !voted && state !== "notKnown" && result?.problem?.key !== "cancelled" && paragraph(hoursOf(question), "quiet"));
 }

@@ -48,6 +48,7 @@ export function drawWait() {
   return [text("wait.title"),
     element("div", { class: "card" }, !error && bar, spaceFor(status)),
     paragraph(text("wait.kept")),
+    paragraph(`${text("wait.ifLeft")} ${text("keeps")}`),
     paragraph(text("wait.number", { number }), "quiet"),
     element("div", { class: error ? "actions" : "actions minor" },
       Boolean(error) && button("again", text("again"), () => void run(wallet)),
