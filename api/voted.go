@@ -29,6 +29,8 @@ type Voted struct {
 	Reinstated int `json:"reinstated,omitempty"`
 	// Withdrew has what a reinstatement of the credential must list; see record.Withdrew.
 	Withdrew []string `json:"withdrew,omitempty"`
+	// Replaces is the credential of the lost letter, if this one was issued in its place.
+	Replaces sig.PublicKey `json:"replaces,omitzero"`
 }
 
 // Rights are what orders have left one credential.
@@ -40,4 +42,5 @@ type Rights struct {
 	NotServed  []int
 	Reinstated int
 	Withdrew   []string
+	Replaces   sig.PublicKey
 }

@@ -25,6 +25,15 @@ func (e *Enquiry) Overrule(results []Result) {
 	}
 }
 
+// A participation is the part of an [api.Voted] that a page needs.
+type participation struct {
+	Referenda []string `json:"referenda"`
+	Held      []string `json:"held"`
+	Paper     []string `json:"paper"`
+	Cancelled []string `json:"cancelled"`
+	NotServed []string `json:"not_served"`
+}
+
 // askOverruled asks an office without a seal whether a ballot will count at all. Only for a held one does
 // it name the credential, and the office knows already that this has lodged.
 func (c *count) askOverruled(ctx context.Context, offices onWeb, id batchID) {
@@ -33,9 +42,9 @@ func (c *count) askOverruled(ctx context.Context, offices onWeb, id batchID) {
 	}
 	question := offices.manifest.Referenda[id.referendum].ID
 	has := func(ids []string) bool { return slices.Contains(ids, question) }
-	ballotIs := func(so func(api.Voted) bool) bool {
+	ballotIs := func(so func(participation) bool) bool {
 		return offices.majoritySays(ctx, id.office, func(r api.Reader) bool {
-			var voted api.Voted
+			var voted participation
 			return readJSON(r, api.VotedName(id.lodged.Credential), &voted) && !has(voted.Referenda) && so(voted)
 		})
 	}
@@ -43,9 +52,9 @@ func (c *count) askOverruled(ctx context.Context, offices onWeb, id batchID) {
 	case offices.majoritySays(ctx, id.office, func(r api.Reader) bool { return saysWithdrawn(r, question) }):
 		c.overruled = VoteWithdrawn
 	case id.lodged == nil || !id.lodged.Held():
-	case ballotIs(func(v api.Voted) bool { return has(v.Cancelled) || has(v.Paper) }):
+	case ballotIs(func(v participation) bool { return has(v.Cancelled) || has(v.Paper) }):
 		c.overruled = Withdrawn
-	case ballotIs(func(v api.Voted) bool { return has(v.Held) && has(v.NotServed) }): // open paper polls keep the seal back
+	case ballotIs(func(v participation) bool { return has(v.Held) && has(v.NotServed) }): // open paper polls keep the seal back
 		c.overruled = BelowFloor
 	}
 }

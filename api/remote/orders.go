@@ -154,7 +154,7 @@ func (c *Client) Participation(ctx context.Context, office int, credential sig.P
 		err = c.exchangeJSON(ctx, request{to: id, name: api.VotedName(credential)}, &answer)
 		return answer, err
 	}, func(a, b api.Voted) bool {
-		return slices.Equal(a.Referenda, b.Referenda) && slices.Equal(a.Paper, b.Paper) && slices.Equal(a.NotServed, b.NotServed) &&
+		return a.Replaces == b.Replaces && slices.Equal(a.Referenda, b.Referenda) && slices.Equal(a.Paper, b.Paper) && slices.Equal(a.NotServed, b.NotServed) &&
 			slices.Equal(a.Held, b.Held) && slices.Equal(a.NotAsked, b.NotAsked) && a.Reinstated == b.Reinstated && slices.Equal(a.Withdrew, b.Withdrew)
 	})
 }

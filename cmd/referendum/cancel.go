@@ -179,6 +179,9 @@ func (c *cancelCmd) done(d *desk, one clerk.Cancellation, closed []int) []byte {
 		text = fmt.Appendf(text, "  The resident's vote in %s stands.\n", strings.Join(one.Voted, ", "))
 	}
 	m := d.client.Manifest()
+	for _, referendum := range one.Withdraws(m) {
+		text = fmt.Appendf(text, "  The resident's held ballot in %s is withdrawn, and does not count.\n", m.Referenda[referendum].ID)
+	}
 	for referendum, due := range one.Ballots(m, closed) {
 		switch r := &m.Referenda[referendum]; due {
 		case clerk.NoLongerDue:
@@ -194,6 +197,9 @@ func (c *cancelCmd) done(d *desk, one clerk.Cancellation, closed []int) []byte {
 	}
 	if c.Cause == record.Lost {
 		text = fmt.Appendf(text, "  The letter %s is now good. Hand it to the resident unopened.\n", c.Replacement)
+		if len(one.Withdraws(m)) > 0 {
+			text = fmt.Appendln(text, "  Tell the resident to vote again with it.")
+		}
 	}
 	return text
 }

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/internal/officials/clerk"
+	"referendum/internal/officials/residents"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 )
@@ -15,8 +18,17 @@ import (
 // deskFlags are those of a clerk's commands about residents.
 type deskFlags struct {
 	Office   string `required:"" placeholder:"ID" help:"The resident's office."`
-	PollBook string `default:"pollbook.csv" placeholder:"FILE" help:"The office's poll book, from roll import (default: ${default})."`
+	PollBook string `placeholder:"FILE" help:"The office's poll book, from roll import (default: pollbook.csv, or else deskbook.csv if there is one)."`
 	errand
+}
+
+// AfterApply is called once the command line is parsed. A clerk's own folder has only the desk's book.
+func (f *deskFlags) AfterApply() error {
+	if _, err := os.Stat(residents.DeskbookName); f.PollBook == "" && err == nil {
+		f.PollBook = usualBook()
+	}
+	f.PollBook = cmp.Or(f.PollBook, residents.PollbookName)
+	return nil
 }
 
 // A desk is a clerk's poll book, and the way to the office.
@@ -82,6 +94,8 @@ func (c *votedCmd) print(d *desk, row clerk.Row, standing clerk.Standing) error 
 	m := d.client.Manifest()
 	words := map[clerk.State]string{
 		clerk.HasVoted:    "has voted",
+		clerk.IsHeld:      "has cast a ballot, which is held until enough others have; cancelling the letter withdraws it",
+		clerk.WasDropped:  "has cast a ballot, which does not count, since too few did",
 		clerk.HasNoVote:   "has no vote",
 		clerk.IsOwedPaper: "is registered for paper, but got no ballot in the withdrawn vote; " + standing.StillOwed(row),
 		clerk.IsOnPaper:   "has not voted online, and is registered for paper",

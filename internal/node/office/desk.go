@@ -41,7 +41,7 @@ func (n *Node) Rights(credential sig.PublicKey) (api.Rights, error) {
 	return api.Rights{
 		Paper: o.ReferendaOf(box.PaperIn(voter)), NotAsked: o.ReferendaOf(box.NotAsked(voter)), Reinstated: box.Reinstated(voter),
 		Cancelled: o.ReferendaOf(box.CancelledIn(voter) &^ box.WithdrawnIn()), Withdrew: box.Withdrew(voter),
-		NotServed: o.ReferendaOf(box.NotServed(voter)), Held: o.ReferendaOf(box.Held(voter)),
+		NotServed: o.ReferendaOf(box.NotServed(voter)), Held: o.ReferendaOf(box.Held(voter)), Replaces: box.Replaces(voter),
 	}, nil
 }
 

@@ -84,7 +84,8 @@ func joinCounts(m *federation.Manifest, given []Row) (rows []Row, faults []error
 			faults = append(faults, row.fault(m, fmt.Errorf("it is counted with %s, which gives no count of its own", row.Host.ID(m))))
 		case row.Count == nil:
 		case !listed:
-			faults = append(faults, row.fault(m, fmt.Errorf("its figures belong in the count of %s: give none, or both towns in one sheet", row.Host.ID(m))))
+			faults = append(faults, row.fault(m, &Mistake{Kind: GuestCounts, Field: FieldCountedWith,
+				words: fmt.Errorf("its figures belong in the count of %s: give none, or both towns in one sheet", row.Host.ID(m))}))
 		default:
 			rows[host].Count = new(rows[host].Count.Plus(*row.Count))
 		}
@@ -277,7 +278,8 @@ func (k *Knowledge) registeredFor(row Row, last *record.Return) (uint64, error) 
 	}
 	switch {
 	case known && row.Registered != nil && *row.Registered != logged:
-		return 0, fmt.Errorf("its office has %d residents registered for paper, and not %d", logged, *row.Registered)
+		return 0, &Mistake{Kind: WrongRegistered, Field: FieldRegistered, Stated: *row.Registered, Known: logged,
+			words: fmt.Errorf("its office has %d residents registered for paper, and not %d", logged, *row.Registered)}
 	case known:
 		return logged, nil
 	case row.Registered != nil:

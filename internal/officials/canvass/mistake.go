@@ -26,6 +26,13 @@ const (
 	TooMany      MistakeKind = "tooMany"      // Stated ballots came from Known residents
 	NeedsRecount MistakeKind = "needsRecount" // the return with the number Known says something else
 	NeedsReason  MistakeKind = "needsReason"
+
+	UnknownID       MistakeKind = "unknownID"       // a field names no town or office of the manifest
+	PartlyUnopened  MistakeKind = "partlyUnopened"  // some ballots are left unopened, and not all
+	OverContested   MistakeKind = "overContested"   // more are contested than were received
+	GuestCounts     MistakeKind = "guestCounts"     // a town that is counted with another gives figures
+	WrongRegistered MistakeKind = "wrongRegistered" // Stated residents are registered for paper, and the office has Known
+	CloseToLast     MistakeKind = "closeToLast"     // it is only Known ballots off an earlier count
 )
 
 func (m *Mistake) Error() string { return m.words.Error() }

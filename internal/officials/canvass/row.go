@@ -87,9 +87,9 @@ func ParseRow(m *federation.Manifest, text func(field string) string) (Row, erro
 	contested := f.apart(FieldContested, options)
 	switch {
 	case contested > r.Received && (unopened > 0 || r.Host != nil):
-		f.fail("more ballots are contested than were received")
+		f.mistake(OverContested, FieldContested, "more ballots are contested than were received")
 	case unopened > 0 && (unopened != r.Received && unopened+contested != r.Received || given || r.Host != nil):
-		f.fail("a town leaves all of its ballots unopened, or none")
+		f.mistake(PartlyUnopened, FieldUnopened, "a town leaves all of its ballots unopened, or none")
 	case r.Received+contested == 0 && !given:
 		r.Count = &record.PaperCount{Options: make([]uint64, len(options))}
 	case given || unopened == 0 && r.Host == nil:
@@ -109,10 +109,14 @@ func (f *fields) fail(format string, args ...any) {
 	}
 }
 
+func (f *fields) mistake(kind MistakeKind, field, format string, args ...any) {
+	f.fail("%w", &Mistake{Kind: kind, Field: field, words: fmt.Errorf(format, args...)})
+}
+
 func (f *fields) town(field string) record.Town {
 	town, found := record.FindTown(f.m, f.text(field))
 	if !found {
-		f.fail("the manifest has no town with the id %q", f.text(field))
+		f.mistake(UnknownID, field, "the manifest has no town with the id %q", f.text(field))
 	}
 	return town
 }
@@ -120,7 +124,7 @@ func (f *fields) town(field string) record.Town {
 func (f *fields) office(field string) int {
 	office, found := f.m.OfficeIndex(f.text(field))
 	if !found {
-		f.fail("the manifest has no office %q", f.text(field))
+		f.mistake(UnknownID, field, "the manifest has no office %q", f.text(field))
 	}
 	return office
 }
@@ -155,7 +159,7 @@ func (f *fields) count(options []string) *record.PaperCount {
 
 func (f *fields) required(field string) uint64 {
 	if f.text(field) == "" {
-		f.fail("%w", &Mistake{Kind: Missing, Field: field, words: fmt.Errorf("there is no figure for %q", field)})
+		f.mistake(Missing, field, "there is no figure for %q", field)
 	}
 	return f.number(field)
 }

@@ -122,9 +122,9 @@ func (k *Knowledge) checkDifference(r *record.Return, published []*record.Return
 	if last.Town != r.Town {
 		which += " of " + last.Town.ID(m)
 	}
-	return fmt.Errorf("it differs from %s by %s, and the two together would show how those were cast. "+
+	return &Mistake{Kind: CloseToLast, Field: FieldMiscounted, Known: difference, words: fmt.Errorf("it differs from %s by %s, and the two together would show how those were cast. "+
 		"Keep an envelope that came late among the contested ballots, unless the outcome depends on it. If all were mixed in the box, give %d as miscounted",
-		which, figure.CountOf(difference, "ballot"), difference)
+		which, figure.CountOf(difference, "ballot"), difference)}
 }
 
 // onceDelivered returns a copy of the district's book with all that is on its way there, as a sheet's earlier rows are.

@@ -141,6 +141,36 @@ func (c Canceller) send(ctx context.Context, order *record.Order) (earlier bool,
 	return Cancel(ctx, c.Client, order, c.Sent)
 }
 
+// Withdraws returns the referenda in which the order withdraws a held ballot, as the resident stood when it was prepared.
+func (one *Cancellation) Withdraws(m *federation.Manifest) []int {
+	questions := slices.Clone(m.Offices[one.Order.Office].Questions())
+	return slices.DeleteFunc(questions, func(referendum int) bool { return one.In(m, one.Row, referendum) != IsHeld })
+}
+
+// Why the office is sure to refuse an order.
+var (
+	ErrVotedInOpen = errors.New("the resident has voted online in a question that is still open")
+	ErrNothingLeft = errors.New("no question is left in which the resident could still vote")
+)
+
+// Foresee returns [ErrVotedInOpen], [ErrNothingLeft] or nil, so that nobody signs in vain. Where the office does not answer, it foresees nothing.
+func (c Canceller) Foresee(ctx context.Context, one *Cancellation) error {
+	m, cause := c.Client.Manifest(), one.Order.Cancel.Cause
+	left := one.Unused(m, c.Office, one.Row)
+	for referendum, hours := range monitor.Glance(ctx, remote.AtOnce{Client: c.Client}, c.Office, nil).Hours {
+		switch {
+		case !hours.Closed && cause != record.Paper && slices.Contains(one.Voted, m.Referenda[referendum].ID):
+			return ErrVotedInOpen
+		case hours.Closed && !time.Now().Before(hours.PaperCloses):
+			left &^= m.Offices[c.Office].LanesOf(referendum)
+		}
+	}
+	if left == 0 {
+		return ErrNothingLeft
+	}
+	return nil
+}
+
 // A Due says when a resident gets a paper ballot.
 type Due string
 

@@ -1,11 +1,16 @@
 package clerk
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 
+	"referendum/api"
+	"referendum/api/remote"
 	"referendum/internal/officials/residents"
+	"referendum/sig"
 )
 
 // A Directory holds the poll books of one office in memory, to find residents by name, id or card.
@@ -90,4 +95,23 @@ func (d *Directory) Search(query string, most int) (found []Resident, total int)
 		found = append(found, Resident{d.Books[book].Rows[place], book})
 	}
 	return found, total
+}
+
+// HolderOf asks the office whose letter a spare has replaced, and returns that resident, or nobody. The letter may itself have been a spare.
+func (d *Directory) HolderOf(ctx context.Context, client *remote.Client, office int, spare sig.PublicKey) ([]Resident, error) {
+	for range client.Manifest().Offices[office].Reserve {
+		voted, err := client.Participation(ctx, office, spare)
+		if errors.Is(err, api.ErrNotFound) || err == nil && voted.Replaces == (sig.PublicKey{}) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		spare = voted.Replaces
+		for b, book := range d.Books {
+			if row, found := book.WithKey(spare); found && row.Name != "" {
+				return []Resident{{row, b}}, nil
+			}
+		}
+	}
+	return nil, nil
 }

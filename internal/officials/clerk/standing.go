@@ -22,6 +22,8 @@ type Standing struct {
 	Credential sig.PublicKey
 	// Voted has the ids of the referenda in which any of these credentials has a token.
 	Voted []string
+	// Held has the ids of those in which the office holds a ballot of the latest credential, or did at the online close.
+	Held []string
 	// Paper has the ids of those in which the resident votes on paper.
 	Paper []string
 	// NotAsked has the ids of those that are put only to other classes or places, or that the resident has used at another office.
@@ -46,6 +48,7 @@ func Look(ctx context.Context, client *remote.Client, office int, credential sig
 		}
 		s.Voted, s.Paper, s.Reinstated = append(s.Voted, voted.Referenda...), append(s.Paper, voted.Paper...), voted.Reinstated
 		s.NotAsked, s.Withdrew, s.NotServed = voted.NotAsked, voted.Withdrew, append(s.NotServed, voted.NotServed...)
+		s.Held = voted.Held
 		order, err := client.Cancellation(ctx, office, s.Credential)
 		if order == nil || order.Cancel.Cause.CanBeUndone() && order.Cancel.Reinstated < s.Reinstated { // as a replica that lags still shows it
 			return s, err
@@ -79,7 +82,9 @@ type State string
 
 // The states.
 const (
-	HasVoted    State = "voted" // online
+	HasVoted    State = "voted"   // online
+	IsHeld      State = "held"    // her online ballot waits for the floor, and a cancellation withdraws it
+	WasDropped  State = "dropped" // it was still waiting at the online close
 	HasNoVote   State = "noVote"
 	IsOwedPaper State = "owed" // is registered for paper, and got no ballot in the vote that this one corrects
 	IsOnPaper   State = "paper"
@@ -97,6 +102,10 @@ func (s *Standing) In(m *federation.Manifest, row Row, referendum int) State {
 		return IsOwedPaper
 	case slices.Contains(s.Paper, id):
 		return IsOnPaper
+	case slices.Contains(s.Held, id) && slices.Contains(s.NotServed, id):
+		return WasDropped
+	case slices.Contains(s.Held, id):
+		return IsHeld
 	}
 	return HasNotVoted
 }
@@ -105,7 +114,7 @@ func (s *Standing) In(m *federation.Manifest, row Row, referendum int) State {
 func (s *Standing) Unused(m *federation.Manifest, office int, row Row) (lanes federation.Lanes) {
 	_, ended := s.Ended()
 	for _, referendum := range m.Offices[office].Questions() {
-		if state := s.In(m, row, referendum); state == HasNotVoted && !ended || state == IsOwedPaper {
+		if state := s.In(m, row, referendum); (state == HasNotVoted || state == IsHeld || state == WasDropped) && !ended || state == IsOwedPaper {
 			lanes |= m.Offices[office].LanesOf(referendum)
 		}
 	}

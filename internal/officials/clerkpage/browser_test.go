@@ -148,6 +148,22 @@ func (h *hall) enter(keys string) {
 	h.leave(func() { _ = chromedp.Do(h.ctx, chromedp.KeyEvent(keys)) }) // the last may meet the next page
 }
 
+// scanCard presses keys as a scanner does, and waits until the page has its answers.
+func (h *hall) scanCard(keys string) {
+	h.Helper()
+	h.do(chromedp.KeyEvent(keys))
+	h.until(`!busy.textContent`)
+}
+
+func (h *hall) until(condition string) {
+	h.Helper()
+	for until := time.Now().Add(2 * time.Minute); !h.holds(condition); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(until) {
+			h.Fatalf("still not %s:\n%s", condition, h.text())
+		}
+	}
+}
+
 func (h *hall) click(selector string) {
 	h.Helper()
 	h.leave(func() {
@@ -232,6 +248,12 @@ func TestAPaperBallotIsHandedOutOnce(t *testing.T) {
 	signFirst(first, "paper")
 	h.sign("chair.key", passphrase)
 	h.says("paper", "Zoë Müller", "coastal railway", "Hand it out")
+	h.click("a[lang=it]")
+	if h.says("paper-it", "Zoë Müller"); !h.holds(`document.documentElement.lang == "it" && ballots`) {
+		h.Error("the list of ballots is lost with the language")
+	}
+	h.click("a[lang=en]")
+	h.says("paper", "Hand it out")
 	h.leave(func() { h.do(chromedp.Reload()) })
 	if h.says("paper-again", "Votes on paper"); h.holds(`document.querySelector("#ballots, #next")`) {
 		h.Error("a reload leads to a second ballot")
@@ -248,6 +270,10 @@ func TestAPaperBallotIsHandedOutOnce(t *testing.T) {
 	h.says("untold", "Votes on paper", "has not shown its outcome")
 	h.click("#next")
 	h.says("paper-learnt", "Hand it out")
+	h.leave(func() { h.do(chromedp.Reload()) })
+	if h.holds(`document.querySelector("#ballots, #next")`) {
+		h.Error("a reload leads to a second ballot")
+	}
 	if h.open(fmt.Sprint(first + 2)); h.holds(`document.querySelector("#next, .offers")`) {
 		h.Error("an outcome that was shown is offered again")
 	}
@@ -276,6 +302,13 @@ func (h *hall) findResidents() {
 	h.says("find", "49 residents found")
 	h.submit("q", "a")
 	h.says("many", "Only 50 are shown")
+	h.enter("2" + kb.Enter)
+	h.enter("5" + kb.Enter)
+	h.says("second-search", "1 resident found", "0000005")
+	for _, query := range []string{"zoemuller", "Zoe Mül ler"} {
+		h.submit("q", query)
+		h.says("joined-or-apart", "1 resident found", "Zoë Müller")
+	}
 	h.submit("q", markup)
 	h.says("markup", "1 resident found", markup)
 	h.click("td a")
@@ -285,6 +318,11 @@ func (h *hall) findResidents() {
 	if h.holds(`document.querySelector("#spare, .offers")`) {
 		h.Error("one who has voted is offered another letter, or a paper ballot")
 	}
+	h.leave(func() { h.holds(`location += "&cause=died"`) })
+	h.leave(func() { // as from a form that was opened before she voted
+		h.holds(`document.body.appendChild(Object.assign(document.createElement("form"), {method: "post"})).requestSubmit()`)
+	})
+	h.says("hopeless", "has voted online in a question that is still open. Nobody needs to sign")
 	for language, words := range map[string]string{"de": "Hat online abgestimmt", "fr": "A voté en ligne", "it": "Ha votato online"} {
 		h.click("a[lang=" + language + "]")
 		h.says("voted-"+language, words)
@@ -318,6 +356,11 @@ func (h *hall) replaceALetter() {
 	h.says("replaced", "reserve-1 is now good")
 	h.leave(func() { h.do(chromedp.Reload()) })
 	h.says("replaced", "reserve-1 is now good")
+	h.open(h.card(voters))
+	h.says("by-the-spare", "Zoë Müller")
+	h.click("[href=find]")
+	h.enter(h.card(voters+2) + kb.Enter)
+	h.says("unissued-spare", "spare letter reserve-3")
 	h.open("zoe")
 	h.click("#lost")
 	h.says("was-replaced", "replaced with reserve-1")
@@ -347,7 +390,7 @@ func (h *hall) scanCards() {
 	h.click("[href=scan]")
 	scan := func(screen, keys, verdict, why string) {
 		h.Helper()
-		h.enter(keys)
+		h.scanCard(keys)
 		if h.says(screen, why); !h.holds(fmt.Sprintf(`document.querySelector("#verdict.%s")?.innerText.includes(%q)`, verdict, why)) {
 			h.Fatalf("the verdict of %s is not %s:\n%s", screen, verdict, h.text())
 		}
@@ -406,7 +449,21 @@ func (h *hall) makeAReturn() {
 	h.says("too-few", "could show how somebody voted")
 	count("10", "", "", "option-2", "", "invalid", "", "unopened", "10")
 	h.says("sign-unopened", "First of two", "Ballots left unopened")
-	h.click(".row a")
+	h.click("#back")
+	if !h.holds(`received.value == "10" && unopened.value == "10"`) {
+		h.Error("the figures are lost when an official does not sign")
+	}
+	for _, slip := range [][]string{
+		{"leaves all of its ballots unopened, or none", "unopened", "9"},
+		{"must be an id from the list of offices", "unopened", "", "counted_with", "Nowhere"},
+		{"has 40 residents registered for paper, and not 39", "counted_with", "", "registered", "39"},
+	} {
+		count("40", "12", "25", slip[1:]...)
+		if h.says("slip", slip[0]); h.holds(`document.querySelector(".detail")`) {
+			h.Errorf("a slip gets the words of the commands:\n%s", h.text())
+		}
+	}
+	h.holds(`registered.value = ""`)
 	count("40", "25", "12") // in the wrong order
 	h.says("sign-return", "First of two")
 	h.holds(`sessionStorage.form = document.querySelector("#sign").form.outerHTML`)
@@ -448,15 +505,35 @@ func (h *hall) makeAReturn() {
 	if !h.holds(fmt.Sprintf("reason.value == %q", markup)) {
 		h.Error("the second official is not given the reason")
 	}
+	count("40", "12", "25", recount...)
+	h.says("earlier-figures", "Your entry differs")
+	count("40", "13", "24", "miscounted", "25")
+	h.says("other-miscount", "Your entry differs")
 	_, signature := ask(h.T, h.page, "GET", h.page.secret+"/en/signature?name="+subject{}.name(), "") //nolint:bodyclose // ask has closed it
 	must.Do(os.WriteFile(h.file("brought"), []byte(signature), 0o600))
 	h.click("[name=discard]")
 	h.choose("brought", h.file("brought"))
+	count("40", "12", "25", recount...)
+	h.says("brought-differs", "Your entry differs", "The file that you chose is kept")
+	count("40", "13", "42", recount...)
+	h.says("brought-slip", "add up to", "The file that you chose is kept")
 	count("40", "13", "24", recount...)
 	h.says("sign-recount", "agrees with the first", markup)
 	h.sign("chair.key", passphrase)
 	h.says("recounted", "Return number 2 is filed")
 	h.checkDistrict(2, 13, 24)
+
+	// The first computer still has its signature.
+	for _, next := range []func(){
+		func() { h.click("[href=returns]"); h.says("finished-elsewhere", "Return number 2 is filed") },
+		func() { h.click("td a") },
+		func() { count("40", "14", "23", recount...); h.says("next-recount", "First of two") },
+	} {
+		must.Do(os.WriteFile(h.page.signatureFile(subject{}.name()), []byte(signature), 0o600))
+		if next(); h.holds(`document.getElementById("waiting")`) {
+			h.Error("a return that is filed is said to wait")
+		}
+	}
 }
 
 func (h *hall) checkDistrict(returns int, yes, no uint64) {

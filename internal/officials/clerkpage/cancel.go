@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"referendum/api"
@@ -54,7 +55,9 @@ func (v *visit) untold(r clerk.Resident, s clerk.Standing) (record.Cause, error)
 func (v *visit) cancelLetter() {
 	v.signing.Lock()
 	defer v.signing.Unlock()
-	if err := v.tryToCancel(); err != nil {
+	if v.goesBack() {
+		v.showResident(nil)
+	} else if err := v.tryToCancel(); err != nil {
 		v.showResident(err)
 	}
 }
@@ -81,10 +84,17 @@ func (v *visit) tryToCancel() error {
 	if err != nil {
 		return err
 	}
-	one, facts := &all[0], v.factsOfResident(r, spare)
+	one := &all[0]
 	name := orderName(v.cause(), one.Standing)
 	if !one.Order.Complete() { // or else this desk has sent it before, and has yet to learn the end
-		if complete, err := v.collectSignature(statement{&one.Order.Document, name, "find", kind, facts, formFor(r, v.cause())}); !complete {
+		switch err := canceller.Foresee(v.r.Context(), one); {
+		case errors.Is(err, clerk.ErrVotedInOpen):
+			return mistake("resident.votedOpen")
+		case err != nil:
+			return mistake("resident.nothingLeft")
+		}
+		facts := v.factsOfOrder(r, spare, one, v.Say("resident.withdraws"))
+		if complete, err := v.collectSignature(statement{&one.Order.Document, name, "find", kind, facts, formFor(r, v.cause()), ""}); !complete {
 			return err
 		}
 	}
@@ -97,13 +107,26 @@ func (v *visit) tryToCancel() error {
 	if v.forget(name); one.Err != nil {
 		return &problem{Key: kind + ".refused", Detail: one.Err}
 	}
-	done := outcome{Words: v.Say(kind+".done", "spare", spare.ID), Facts: facts, Next: "find"}
-	if v.cause() == record.Paper {
-		done.Ballots = v.wordBallots(canceller, *one)
+	var closed []int
+	if one.Earlier {
+		closed = canceller.Closed(v.r.Context())
 	}
-	html := v.render("find", "done", v.Say(kind+".doneTitle"), done, nil)
-	v.answer(func(v *visit) { v.tell(r, one.Order, html) })
+	v.answer(func(v *visit) {
+		v.tell(r, one.Order, func(v *visit) []byte { return v.renderOutcome(r, spare, one, closed) })
+	})
 	return nil
+}
+
+func (v *visit) renderOutcome(r clerk.Resident, spare clerk.Row, one *clerk.Cancellation, closed []int) []byte {
+	cause := one.Order.Cancel.Cause
+	done := outcome{Words: v.Say(string(cause)+".done", "spare", spare.ID), Facts: v.factsOfOrder(r, spare, one, v.Say("resident.withdrawn")), Next: "find"}
+	if cause == record.Lost && len(one.Withdraws(v.m)) > 0 {
+		done.Words += " " + v.Say("lost.voteAgain")
+	}
+	if cause == record.Paper {
+		done.Ballots = v.wordBallots(one, closed)
+	}
+	return v.render("find", "done", v.Say(string(cause)+".doneTitle"), done, nil)
 }
 
 // prepare makes the one order that the form asks for, and returns its spare letter too, if it has one.
@@ -149,17 +172,17 @@ func (v *visit) isIssued(spare clerk.Row) bool {
 	return err == nil
 }
 
-// factsOfResident names the poll book of a shared box, since each of its places has a spare letter "reserve-1".
-func (v *visit) factsOfResident(r clerk.Resident, spare clerk.Row) []line {
+// factsOfOrder names the poll book of a shared box, since each of its places has a spare letter "reserve-1".
+// It says the given words of each held ballot that the order withdraws.
+func (v *visit) factsOfOrder(r clerk.Resident, spare clerk.Row, one *clerk.Cancellation, withdrawal string) []line {
 	all := []line{{v.Say("find.name"), r.Name}, {v.Say("find.id"), r.ID}, {v.Say("find.book"), v.bookName(r)}, {v.Say("lost.spare"), spare.ID}}
+	for _, referendum := range one.Withdraws(v.m) {
+		all = append(all, line{v.question(referendum), withdrawal})
+	}
 	return slices.DeleteFunc(all, func(fact line) bool { return fact.Value == "" })
 }
 
-func (v *visit) wordBallots(c clerk.Canceller, one clerk.Cancellation) (lines []line) {
-	var closed []int
-	if one.Earlier {
-		closed = c.Closed(v.r.Context())
-	}
+func (v *visit) wordBallots(one *clerk.Cancellation, closed []int) (lines []line) {
 	for referendum, due := range one.Ballots(v.m, closed) {
 		opens := v.m.Local(v.m.Referenda[referendum].Opens).Format(time.DateTime)
 		lines = append(lines, line{v.question(referendum), v.Say("ballot."+string(due), "time", opens)})
@@ -169,16 +192,29 @@ func (v *visit) wordBallots(c clerk.Canceller, one clerk.Cancellation) (lines []
 
 // tell shows the outcome of an order. The desk's record notes that only now that a browser fetches it, so an outcome
 // that none has fetched can be learnt later. That of an order for paper is shown once, or a reload would hand out a second ballot.
-func (v *visit) tell(r clerk.Resident, order *record.Order, html []byte) {
+func (v *visit) tell(r clerk.Resident, order *record.Order, render func(*visit) []byte) {
 	sent, err := v.openSent(r)
 	if err != nil {
 		v.redirect(addressOf(r)) // which says why
 		return
 	}
 	defer sent.Close()
-	if order.Cancel.Cause == record.Paper && sent.Step(order) != clerk.Sending || sent.Tell(order, v, html) != nil {
+	if order.Cancel.Cause == record.Paper && sent.Step(order) != clerk.Sending || sent.Tell(order, v, v.translatable(r, render)) != nil {
 		v.redirect(addressOf(r))
 	}
+}
+
+// translatable renders an outcome with links to the other languages, of which one can be followed, once.
+func (v *visit) translatable(r clerk.Resident, render func(*visit) []byte) []byte {
+	var followed atomic.Bool
+	v.again = v.keepAnswer(func(v *visit) {
+		if followed.Swap(true) {
+			v.redirect(addressOf(r))
+		} else {
+			_, _ = v.Write(v.translatable(r, render)) // the browser may have gone
+		}
+	})
+	return render(v)
 }
 
 // An outcome is what the template "done" gets.

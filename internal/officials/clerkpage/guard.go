@@ -3,8 +3,12 @@ package clerkpage
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"io"
 	"net/http"
 	"strings"
@@ -12,6 +16,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/text/language"
 
+	"referendum/internal/base/must"
 	"referendum/internal/web/texts"
 )
 
@@ -24,11 +29,35 @@ type guard struct {
 	host   string
 	code   string // 60 bits, which can be guessed only by asking, and only during this run
 	secret string
+	key    *ecdsa.PrivateKey // with which the page shows its tabs that it still has the port
 }
 
 const codeLength = 12
 
-func newGuard(host string) guard { return guard{host, rand.Text()[:codeLength], rand.Text()} }
+func newGuard(host string) guard {
+	return guard{host, rand.Text()[:codeLength], rand.Text(), must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
+}
+
+func (g guard) identity() string { return hex.EncodeToString(must.Get(g.key.PublicKey.Bytes())) }
+
+// prove signs a tab's challenge, in the form that a browser can verify.
+func (g guard) prove(w http.ResponseWriter, r *http.Request) {
+	digest := sha256.Sum256([]byte(r.FormValue("challenge")))
+	first, second, err := ecdsa.Sign(rand.Reader, g.key, digest[:])
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_, _ = w.Write(append(first.FillBytes(make([]byte, 32)), second.FillBytes(make([]byte, 32))...)) // the browser may have gone
+}
+
+// serveGuard serves the scripts of the service worker. The browser must keep them, since it would otherwise
+// take their next version from whoever has the port by then. Their addresses name the run.
+func serveGuard(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
+	w.Header().Set("Service-Worker-Allowed", "/")
+	http.ServeFileFS(w, r, files, "static/"+r.PathValue("file"))
+}
 
 // Address returns where the page is.
 func (g guard) Address() string { return "http://" + g.host + "/" }
@@ -72,7 +101,8 @@ func (g guard) protect(next http.Handler) http.Handler {
 }
 
 // holdOpen keeps a tab's WebSocket open while the page runs. Once that ends, another user of the machine can take the port, so
-// the tab's script then removes its forms and links. A plain request would not do, since a browser allows a host only six.
+// the tab's script then asks for a proof, and without one removes its forms and links.
+// A plain request would not do, since a browser allows a host only six.
 func (g guard) holdOpen(running context.Context, w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Origin") != "http://"+g.host {
 		http.NotFound(w, r)
@@ -100,9 +130,9 @@ func entranceLanguage(r *http.Request) *texts.Language {
 	return cmp.Or(best, languages[0])
 }
 
-func (guard) showEntrance(w http.ResponseWriter, r *http.Request) {
+func (g guard) showEntrance(w http.ResponseWriter, r *http.Request) {
 	l := entranceLanguage(r)
-	entrance := view{Language: l, Languages: languages, Title: l.Say("enter.title")}
+	entrance := view{Language: l, Languages: languages, Identity: g.identity(), Title: l.Say("enter.title")}
 	if r.Method == http.MethodPost {
 		entrance.Problem = mistake("enter.wrong").in("code")
 	}

@@ -5,6 +5,7 @@ package clerkpage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"embed"
@@ -112,6 +113,8 @@ func (p *Page) Serve(ctx context.Context) error {
 func (p *Page) routes(running context.Context) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /static/{file}", http.FileServerFS(files))
+	mux.HandleFunc("GET /guard/{file}", serveGuard)
+	mux.HandleFunc("GET /proof", p.prove)
 	mux.HandleFunc("GET /running", func(w http.ResponseWriter, r *http.Request) { p.holdOpen(running, w, r) })
 	mux.HandleFunc("GET /{$}", p.showEntrance)
 	mux.HandleFunc("POST /{$}", p.enter)
@@ -137,7 +140,7 @@ func (p *Page) routes(running context.Context) http.Handler {
 				// What has been sent to an office is seen through, even if the tab is closed.
 				r = r.WithContext(context.WithoutCancel(r.Context()))
 			}
-			v := &visit{p, language, w, r}
+			v := &visit{Page: p, Language: language, w: w, r: r}
 			if err := readForm(w, r); err != nil {
 				v.show("", "plain", v.Say("problem.title"), nil, err)
 				return
@@ -189,6 +192,8 @@ type visit struct {
 	*texts.Language
 	w http.ResponseWriter
 	r *http.Request
+
+	again string // the address that shows an answer once more in another language, if it has one
 }
 
 // A view is what a template of pages.html gets.
@@ -196,6 +201,8 @@ type view struct {
 	*texts.Language
 	Languages []*texts.Language
 	Office    string
+	Identity  string // the run's public key
+	Again     string // where the links to other languages lead
 	Section   string // the tab that is marked
 	Here      string // the address of this page, or of the form that has led to it, within a language
 	Title     string
@@ -206,7 +213,7 @@ type view struct {
 func (v *visit) render(section, name, title string, data any, err error) []byte {
 	var html bytes.Buffer
 	here := path.Base(v.r.URL.Path) + "?" + v.r.URL.Query().Encode()
-	must.Do(templates.ExecuteTemplate(&html, name, view{v.Language, languages, v.m.Offices[v.Office].Name, section, here, title, problemOf(err), data}))
+	must.Do(templates.ExecuteTemplate(&html, name, view{v.Language, languages, v.m.Offices[v.Office].Name, v.identity(), cmp.Or(v.again, here), section, here, title, problemOf(err), data}))
 	return html.Bytes()
 }
 
@@ -226,12 +233,15 @@ func (v *visit) Write(html []byte) (int, error) {
 }
 
 // answer sends the browser on to fetch the answer to its form.
-func (v *visit) answer(show func(*visit)) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+func (v *visit) answer(show func(*visit)) { v.redirect(v.keepAnswer(show)) }
+
+// keepAnswer returns the address of an answer.
+func (p *Page) keepAnswer(show func(*visit)) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	name := rand.Text()
-	v.answers = append(v.answers[max(len(v.answers)-answersKept, 0):], answer{name, show})
-	v.redirect("answer?name=" + name)
+	p.answers = append(p.answers[max(len(p.answers)-answersKept, 0):], answer{name, show})
+	return "answer?name=" + name
 }
 
 func (p *Page) forgetAnswers() {

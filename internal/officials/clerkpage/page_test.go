@@ -115,9 +115,10 @@ func TestEveryKeyHasAText(t *testing.T) {
 	for _, verdict := range clerk.Verdicts {
 		add("", "verdict."+strings.ToLower(string(verdict)), "advice."+strings.ToLower(string(verdict)))
 	}
-	add("state.", clerk.HasVoted, clerk.HasNoVote, clerk.IsOwedPaper, clerk.IsOnPaper, clerk.HasNotVoted)
+	add("state.", clerk.HasVoted, clerk.IsHeld, clerk.WasDropped, clerk.HasNoVote, clerk.IsOwedPaper, clerk.IsOnPaper, clerk.HasNotVoted)
 	add("cause.", "lost", "paper", "died", "other", "moved")
-	add("return.", canvass.PollsOpen, canvass.WrongSum, canvass.TooMany, canvass.NeedsRecount, canvass.NeedsReason)
+	add("return.", canvass.PollsOpen, canvass.WrongSum, canvass.TooMany, canvass.NeedsRecount, canvass.NeedsReason, canvass.Missing,
+		canvass.UnknownID, canvass.PartlyUnopened, canvass.OverContested, canvass.GuestCounts, canvass.WrongRegistered, canvass.CloseToLast)
 	for _, name := range append(must.Get(fs.Glob(os.DirFS("."), "*.go")), "pages.html") {
 		for _, use := range regexp.MustCompile(`(?:Say[( ]|mistake\(|Key: )"([\w.]+\w)"`).FindAllStringSubmatch(string(must.Get(os.ReadFile(name))), -1) {
 			add("", use[1])

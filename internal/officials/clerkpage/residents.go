@@ -18,19 +18,34 @@ const listed = 50
 func (v *visit) find() {
 	type hit struct{ Name, ID, Book, Address string }
 	var found struct {
-		Query string
-		Hits  []hit
-		Total int
+		Query, Spare string
+		Hits         []hit
+		Total        int
 	}
 	directory, err := v.residents()
 	if found.Query = strings.TrimSpace(v.r.FormValue("q")); err == nil {
 		var all []clerk.Resident
 		all, found.Total = directory.Search(found.Query, listed)
+		if card := directory.Cards.Scan(found.Query).Row; card.ID != "" && card.Name == "" {
+			all, err = v.holderOf(directory, card)
+			found.Spare, found.Total = card.ID, len(all)
+		}
 		for _, r := range all {
 			found.Hits = append(found.Hits, hit{r.Name, r.ID, v.bookName(r), addressOf(r)})
 		}
 	}
 	v.show("find", "find", v.Say("find.title"), found, err)
+}
+
+// holderOf returns the resident to whom a spare letter was issued, if there is one.
+func (v *visit) holderOf(directory *clerk.Directory, spare clerk.Row) ([]clerk.Resident, error) {
+	ctx, cancel := context.WithTimeout(v.r.Context(), v.Timeout)
+	defer cancel()
+	holder, err := directory.HolderOf(ctx, v.Client, v.Office, spare.Key)
+	if err != nil {
+		return nil, &problem{Key: "resident.unknown", Detail: err}
+	}
+	return holder, nil
 }
 
 // bookName tells the places of a shared box apart, each of which may number its own residents.
@@ -69,12 +84,12 @@ func (v *visit) cause() record.Cause {
 
 // A residentShown is what the template "resident" gets.
 type residentShown struct {
-	ID, Book, Spare string
-	Questions       []line
-	Notes           []string
-	Offers          []offer
-	Chosen          *offer // whose form is shown
-	Signature       string
+	ID, Book, Spare    string
+	Questions          []line
+	Notes              []string
+	Offers             []offer
+	Chosen             *offer // whose form is shown
+	Signature, Brought string
 }
 
 // An offer is something that officials can do for a resident.
@@ -90,6 +105,7 @@ func (v *visit) showResident(trouble error) {
 		return
 	}
 	shown := residentShown{ID: r.ID, Book: v.bookName(r), Spare: v.r.PostFormValue("spare")}
+	shown.Brought, _ = v.brought() // a file that is no signature is refused when it is needed
 	standing, err := v.look(r)
 	if err == nil {
 		shown.Questions, shown.Notes = v.describe(r, book, standing)

@@ -69,8 +69,29 @@ func (v *visit) listReturns() {
 	v.show("returns", "returns", v.Say("returns.title"), rows, nil)
 }
 
+// waitingReturn returns the return whose first signature waits, or nil. It deletes a signature for a number that is filed, as
+// it is when the second official has signed at another computer.
+func (v *visit) waitingReturn(ctx context.Context, s subject) *record.Return {
+	file, err := os.ReadFile(v.signatureFile(s.name()))
+	if err != nil {
+		return nil
+	}
+	_, document := cutRemark(string(file))
+	f, err := record.TrustFiling(v.m, []byte(document))
+	if err != nil || f.Return == nil {
+		return new(record.Return) // it is damaged, and can be discarded
+	}
+	ctx, cancel := context.WithTimeout(remote.WithoutPatience(ctx), glance)
+	defer cancel()
+	if book, err := v.Client.Book(ctx, f.Return.HandedTo, s.referendum, nil); err == nil && book.Revision(s.town) >= f.Return.Revision {
+		v.forget(s.name())
+		return nil
+	}
+	return f.Return
+}
+
 func (v *visit) stateOf(ctx context.Context, s subject) string {
-	if v.waiting(s.name()) != "" {
+	if v.waitingReturn(ctx, s) != nil {
 		return v.Say("returns.waiting")
 	}
 	register, err := v.Client.Registered(ctx, v.Office, s.referendum)
@@ -126,17 +147,18 @@ func (v *visit) showReturn(trouble error) {
 	if !found {
 		return
 	}
+	first := v.waitingReturn(v.r.Context(), s)
 	shown := struct {
-		Question      []string
-		Usual, Rare   []input
-		Recount, Open bool
-		Signature     string
+		Question           []string
+		Usual, Rare        []input
+		Recount, Open      bool
+		Signature, Brought string
 	}{Question: v.m.Referenda[s.referendum].Wording(v.Tag).Paragraphs(), Recount: v.r.PostForm.Has("recount"), Signature: v.waiting(s.name())}
 	shown.Usual, shown.Rare = v.inputs(s)
+	shown.Brought, _ = v.brought() // a file that is no signature is refused when it is needed
 	// The second official types every figure again, but could hardly hit the same words.
-	if first, err := os.ReadFile(v.signatureFile(s.name())); err == nil && v.r.Method != http.MethodPost {
-		_, rest, _ := strings.Cut(string(first), "\nreason ")
-		shown.Rare[len(shown.Rare)-1].Value, _, _ = strings.Cut(rest, "\n")
+	if first != nil && v.r.Method != http.MethodPost {
+		shown.Rare[len(shown.Rare)-1].Value = first.Reason
 	}
 	p := problemOf(trouble)
 	shown.Open = shown.Recount || slices.ContainsFunc(shown.Rare, func(in input) bool { return in.Value != "" || p != nil && p.Field == in.Name })
@@ -147,7 +169,9 @@ func (v *visit) enterReturn() {
 	v.signing.Lock()
 	defer v.signing.Unlock()
 	if s, found := v.subject(); found {
-		if err := v.tryToReturn(s); err != nil {
+		if v.goesBack() {
+			v.showReturn(nil)
+		} else if err := v.tryToReturn(s); err != nil {
 			v.showReturn(err)
 		}
 	}
@@ -156,7 +180,8 @@ func (v *visit) enterReturn() {
 func (v *visit) readRow(s subject) (canvass.Row, error) {
 	typed := map[string]string{canvass.FieldTown: s.town.ID(v.m), canvass.FieldReferendum: v.m.Referenda[s.referendum].ID}
 	usual, rare := v.inputs(s)
-	for _, in := range slices.Concat(usual, rare) {
+	all := slices.Concat(usual, rare)
+	for _, in := range all {
 		typed[in.field] = in.Value
 		if _, err := canvass.ParseBallots(in.Value); in.Number && in.Value != "" && err != nil {
 			return canvass.Row{}, mistake("return.notNumber", "field", in.Label).in(in.Name)
@@ -164,8 +189,8 @@ func (v *visit) readRow(s subject) (canvass.Row, error) {
 	}
 	row, err := canvass.ParseRow(v.m, func(field string) string { return typed[field] })
 	if m, known := errors.AsType[*canvass.Mistake](err); known {
-		if i := slices.IndexFunc(usual, func(in input) bool { return in.field == m.Field }); i >= 0 {
-			return row, mistake("return.missing", "field", usual[i].Label).in(usual[i].Name)
+		if i := slices.IndexFunc(all, func(in input) bool { return in.field == m.Field }); i >= 0 {
+			return row, mistake("return."+string(m.Kind), "field", all[i].Label).in(all[i].Name)
 		}
 	}
 	return row, err
@@ -187,8 +212,15 @@ func (v *visit) tryToReturn(s subject) error {
 	}
 	d := drafts[0]
 	done := outcome{Words: v.Say("return.filedBefore", "number", d.Revision), Facts: v.factsOf(d.Return), Next: "returns"}
-	if !d.Filed {
-		if complete, err := v.collectSignature(statement{&d.Document, s.name(), "returns", "return", done.Facts, v.formOf(s)}); !complete {
+	entry := statement{&d.Document, s.name(), "returns", "return", done.Facts, v.formOf(s), fmt.Sprint("miscounted ", row.Miscounted)}
+	v.waitingReturn(v.r.Context(), s)
+	if d.Filed { // a first official may have signed a recount that says something else
+		entry.document = new(d.Document)
+		if err := v.takeFirstSignature(entry); err != nil {
+			return err
+		}
+	} else {
+		if complete, err := v.collectSignature(entry); !complete {
 			return err
 		}
 		switch err := counter.File(v.r.Context(), drafts)[0]; {

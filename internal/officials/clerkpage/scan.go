@@ -11,7 +11,7 @@ import (
 	"referendum/internal/officials/clerk"
 )
 
-// scansListed is how many of the latest scans the page lists.
+// scansListed is how many of the latest scans the page lists, unless more have not been shown yet.
 const scansListed = 10
 
 // A scanner is the session of the desk's key, which lasts as long as the page.
@@ -42,14 +42,13 @@ func (s *scanner) end() error {
 
 func (v *visit) scan() {
 	directory, err := v.residents()
-	if err != nil {
-		v.show("scan", "plain", v.Say("problem.title"), nil, err)
-		return
-	}
 	defer v.redirect("scan")
-	s, scans := v.scanner, []clerk.Scan{directory.Cards.Scan(v.r.PostFormValue("card"))}
+	s, scans := v.scanner, []clerk.Scan{{Text: strings.TrimSpace(v.r.PostFormValue("card")), Err: err}}
 	if s == nil || scans[0].Text == "" {
 		return
+	}
+	if err == nil { // or else the card is listed as unknown, with that cause
+		scans[0] = directory.Cards.Scan(scans[0].Text)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,11 +60,13 @@ func (v *visit) scan() {
 		}
 		number += s.latest[0].number
 	}
-	s.notes = cmp.Or(s.notes, s.tray.NoteScans(scans))
-	s.tray.Register(v.r.Context(), scans)
+	if err == nil {
+		s.notes = cmp.Or(s.notes, s.tray.NoteScans(scans))
+		s.tray.Register(v.r.Context(), scans)
+	}
 	verdict, _ := scans[0].Findings()
 	s.counts[verdict]++
-	s.latest = slices.Insert(s.latest[:min(len(s.latest), scansListed-1)], 0, scanned{scans[0], number, time.Now()})
+	s.latest = slices.Insert(s.latest[:min(len(s.latest), max(scansListed-1, s.unshown))], 0, scanned{scans[0], number, time.Now()})
 	s.unshown = min(s.unshown+1, len(s.latest))
 }
 

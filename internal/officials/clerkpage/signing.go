@@ -13,9 +13,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"referendum/internal/base/durable"
+	"referendum/internal/base/plaintext"
 	"referendum/internal/officials/setup"
 	"referendum/record"
 	"referendum/sig"
@@ -38,9 +40,12 @@ type statement struct {
 	kind     string // the start of the keys of its texts
 	facts    []line
 	form     string // the address of the form in which it is typed
+	remark   string // what both officials must type alike although the document does not have it, in one line
 }
 
 var signatureName = regexp.MustCompile(`^(paper|lost|died|return)-[0-9a-f-]+$`)
+
+var hasSignature = regexp.MustCompile(`(?m)^signature \d`)
 
 // signatureFile has the vote's hash in its name, since the next vote may be held in the same folder.
 func (p *Page) signatureFile(name string) string {
@@ -58,6 +63,9 @@ func (p *Page) waiting(name string) string {
 func (p *Page) forget(name string) {
 	_ = os.Remove(p.signatureFile(name)) // one that stays can still be discarded
 }
+
+// goesBack reports whether an official has chosen not to sign. She gets her form again, as she has filled it in.
+func (v *visit) goesBack() bool { return v.r.PostForm.Has("back") }
 
 func (v *visit) discards() bool { return signatureName.MatchString(v.r.PostFormValue("discard")) }
 
@@ -93,13 +101,10 @@ func (v *visit) upload(field string) []byte {
 // collectSignature shows a statement for signing, and takes the signature when that form comes back. It reports whether
 // two officials have now signed. If not, it has answered the request, unless it returns an error of the form before.
 func (v *visit) collectSignature(s statement) (complete bool, _ error) {
-	carried := maps.Clone(v.r.PostForm)
-	if brought := v.upload("brought"); brought != nil {
-		carried.Set("first", string(brought))
-	}
-	if err := v.takeFirstSignature(s, carried); err != nil {
+	if err := v.takeFirstSignature(s); err != nil {
 		return false, err
 	}
+	carried := maps.Clone(v.r.PostForm)
 	step, hash := len(s.document.Signatures), fmt.Sprintf("%x", [32]byte(s.document.Hash()))
 	var err error
 	switch shown := carried.Get("shown"); {
@@ -130,18 +135,49 @@ func (v *visit) collectSignature(s statement) (complete bool, _ error) {
 	return false, nil
 }
 
+// brought returns the first signature if that has come from another machine. Each later form carries it, so that no slip
+// loses it. A file that is no signature could be a key, and is never sent back.
+func (v *visit) brought() (string, error) {
+	if file := v.upload("brought"); file != nil {
+		text, err := plaintext.ToUTF8(file)
+		if v.r.PostForm.Del("first"); err != nil || !hasSignature.Match(text) {
+			return "", &problem{Key: "sign.badFile", Detail: err}
+		}
+		v.r.PostForm.Set("first", string(text))
+	}
+	return v.r.PostFormValue("first"), nil
+}
+
+// remarkStart begins a paragraph before the document in a first signature's file. The commands pass over it, and write none.
+const remarkStart = "entered with "
+
+// cutRemark returns the remark in a first signature's file, if that has one, and the document.
+func cutRemark(file string) (remark, document string) {
+	file = strings.TrimLeft(strings.ReplaceAll(file, "\r\n", "\n"), " \n")
+	if rest, found := strings.CutPrefix(file, remarkStart); found {
+		remark, document, _ = strings.Cut(rest, "\n\n")
+		return remark, document
+	}
+	return "", file
+}
+
 // takeFirstSignature prefers one that was brought from another machine.
-func (v *visit) takeFirstSignature(s statement, form url.Values) (err error) {
-	first := []byte(form.Get("first"))
-	if !form.Has("first") {
+func (v *visit) takeFirstSignature(s statement) error {
+	brought, err := v.brought()
+	if err != nil {
+		return err
+	}
+	first := []byte(brought)
+	if brought == "" {
 		if first, err = os.ReadFile(v.signatureFile(s.name)); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
+	remark, _ := cutRemark(string(first))
 	switch err := setup.TakeSignatures(v.m, first, s.document); {
-	case errors.Is(err, setup.ErrSaysOtherwise): // whose text would show the second official what to type
+	case errors.Is(err, setup.ErrSaysOtherwise), remark != "" && remark != s.remark: // whose text would show the second official what to type
 		return mistake(s.kind + ".differs")
 	case err != nil:
 		return &problem{Key: "sign.badFile", Detail: err}
@@ -175,5 +211,9 @@ func (v *visit) sign(s statement) error {
 	if err := os.MkdirAll(filepath.Dir(v.signatureFile(s.name)), 0o700); err != nil {
 		return err
 	}
-	return durable.Replace(v.signatureFile(s.name), durable.Secret, s.document.Encode())
+	file := s.document.Encode()
+	if s.remark != "" {
+		file = append([]byte(remarkStart+s.remark+"\n\n"), file...)
+	}
+	return durable.Replace(v.signatureFile(s.name), durable.Secret, file)
 }

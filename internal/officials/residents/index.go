@@ -48,9 +48,71 @@ func wordsToFind(name string) (all []string) {
 
 // Search returns the places of at most so many names, and how many there are in all, in which each word of the query begins
 // a word. Order, capitals and accents do not matter, and "Mueller" finds Müller. The more of the query's words a name has
-// whole, the earlier it comes, so that no Ann is lost among the Annas.
+// whole, the earlier it comes, so that no Ann is lost among the Annas. If that finds nobody, the words are
+// joined or parted in other ways: "Mc Donald" finds McDonald, and "Deluca" finds De Luca.
 func (x *NameIndex) Search(query string, most int) (places []int, total int) {
-	wanted := slices.Compact(slices.Sorted(slices.Values(words(query))))
+	typed := words(query)
+	typed = typed[:min(len(typed), mostQueryWords)]
+	if places, total = x.search(typed, most); total > 0 {
+		return places, total
+	}
+	for _, reading := range x.otherReadings(typed) {
+		if places, total = x.search(reading, most); total > 0 {
+			break
+		}
+	}
+	return places, total
+}
+
+// mostReadings bounds the work of a search that finds nobody as it is typed.
+const mostReadings = 16
+
+// otherReadings returns the queries that join some neighbouring words, or part a word after a whole one of the index.
+// Those with the fewest changes come first, and each word of each begins one of the index.
+func (x *NameIndex) otherReadings(typed []string) [][]string {
+	known := func(word string, whole bool) bool {
+		both := spellings(word)
+		return len(x.holdersOf(both[0], whole))+len(x.holdersOf(both[1], whole)) > 0
+	}
+	type reading struct {
+		words   []string
+		changes int
+	}
+	upTo := make([][]reading, len(typed)+1) // by how many of the typed words they stand for
+	upTo[0] = []reading{{}}
+	extend := func(from, to, changes int, more ...string) {
+		for _, r := range upTo[from] {
+			upTo[to] = append(upTo[to], reading{slices.Concat(r.words, more), r.changes + changes})
+		}
+	}
+	for i, word := range typed {
+		for from := i; from >= 0; from-- {
+			if joined := strings.Join(typed[from:i+1], ""); known(joined, false) {
+				extend(from, i+1, i-from, joined)
+			}
+		}
+		for cut := range word[:min(len(word), longestParted)] {
+			if cut > 0 && known(word[:cut], true) && known(word[cut:], false) && len(word)-cut > 1 {
+				extend(i, i+1, 1, word[:cut], word[cut:])
+			}
+		}
+		slices.SortStableFunc(upTo[i+1], func(a, b reading) int { return a.changes - b.changes })
+		upTo[i+1] = upTo[i+1][:min(len(upTo[i+1]), mostReadings)]
+	}
+	var all [][]string
+	for _, r := range upTo[len(typed)] {
+		if r.changes > 0 {
+			all = append(all, r.words)
+		}
+	}
+	return all
+}
+
+// longestParted is the most bytes of the first part of a word that is typed joined.
+const longestParted = 40
+
+func (x *NameIndex) search(query []string, most int) (places []int, total int) {
+	wanted := slices.Compact(slices.Sorted(slices.Values(query)))
 	if wanted = wanted[:min(len(wanted), mostQueryWords)]; len(wanted) == 0 {
 		return nil, 0
 	}

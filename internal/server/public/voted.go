@@ -24,6 +24,7 @@ func (h *Handler) voted(q query) ([]byte, error) {
 	return json.Marshal(api.Voted{
 		Referenda: h.ids(referenda), Held: h.ids(rights.Held), Paper: h.ids(rights.Paper), Cancelled: h.ids(rights.Cancelled),
 		NotAsked: h.ids(rights.NotAsked), NotServed: h.ids(rights.NotServed), Reinstated: rights.Reinstated, Withdrew: rights.Withdrew,
+		Replaces: rights.Replaces,
 	})
 }
 

@@ -26,6 +26,14 @@ func (b *Box) CancelledIn(voter int) federation.Lanes {
 	return b.lanesWhere(voter, (*record.Entitlements).CancelledOnline) | b.lanesWhere(voter, (*record.Entitlements).EntitledOnline)&b.WithdrawnIn()
 }
 
+// Replaces returns the credential of the lost letter for which a place of the reserve was issued, or zero.
+func (b *Box) Replaces(voter int) sig.PublicKey {
+	if order := b.orders.issued[voter]; order != nil && order.Cancel != nil {
+		return order.Cancel.Credential
+	}
+	return sig.PublicKey{}
+}
+
 // Suspended returns the part of CancelledIn that officials can undo. A run or a lodgement that is
 // on its way into the log would count behind a reinstatement.
 func (b *Box) Suspended(voter int) federation.Lanes {

@@ -1,40 +1,63 @@
-// The page works without this script. It only guards against slips.
+// The page works without its scripts. They guard against slips, and against whoever takes the port after the program.
 
-// A form is sent once, however often Enter is pressed. The browser would drop the first answer.
-let sent = false;
-addEventListener("submit", (event) => {
-  if (sent) return event.preventDefault();
-  sent = true;
-  document.getElementById("busy").textContent = document.body.dataset.busy;
-  const card = document.getElementById("card");
-  if (card) card.readOnly = true;
+const identity = document.documentElement.dataset.identity ?? "";
+
+/** @param {string} id */
+function part(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {boolean} busy */
+function showBusy(busy) {
+  document.getElementById("busy")?.replaceChildren(busy ? document.body.dataset.busy ?? "" : "");
+}
+
+/** Reports whether the program runs. If not, nothing may lead to its port. The text stays, since the clerk may not have read the last answer. */
+async function checkProgram() {
+  if (await stillRuns(identity)) return true;
+  for (const way of document.querySelectorAll("form, nav, .button")) way.remove();
+  for (const link of document.querySelectorAll("a")) link.removeAttribute("href");
+  part("stopped").hidden = false;
+  showBusy(false);
+  return false;
+}
+
+/** The socket closes when the program stops, but also when the browser freezes the tab, or sends a form. */
+function watchProgram() {
+  const socket = new WebSocket(`ws://${location.host}/running`);
+  socket.onopen = checkProgram;
+  socket.onclose = async () => await checkProgram() && setTimeout(watchProgram, 1000);
+}
+
+addEventListener("DOMContentLoaded", () => {
+  watchProgram();
+  const [, secret] = location.pathname.split("/");
+  const given = new URLSearchParams({ identity, stopped: part("stopped").textContent ?? "" });
+  if (secret) void navigator.serviceWorker?.register(`/guard/worker.js?${given}`, { scope: `/${secret}/`, updateViaCache: "all" });
 });
+
+// A form goes only to the program, and only once, however often Enter is pressed. The browser would drop the first answer.
+let sent = false, proven = false;
+addEventListener("submit", async (event) => {
+  if (proven || event.defaultPrevented) return;
+  event.preventDefault();
+  if (sent) return;
+  const [form, { submitter }] = [/** @type {HTMLFormElement} */ (event.target), event];
+  sent = true;
+  showBusy(true);
+  proven = await checkProgram();
+  if (proven) form.requestSubmit(submitter);
+  proven = false;
+});
+
+// After the browser's Stop the form can be sent again. Not every browser tells of that, but its user then changes something.
+function allowSending() {
+  sent = false;
+}
+window.navigation?.addEventListener("navigateerror", () => (allowSending(), showBusy(false)));
+addEventListener("input", allowSending);
 
 // A page that comes back from the browser's history is usable again, and shows neither a secret nor an old verdict.
 addEventListener("pageshow", (event) => {
   if (event.persisted) location.reload();
-});
-
-addEventListener("keydown", (event) => {
-  const card = document.getElementById("card");
-  if (!card || event.ctrlKey || event.metaKey) return;
-  if (event.key.length === 1 && event.key !== " ") card.focus(); // a scanner types wherever the focus is
-  if (event.key === "Tab" && event.target === card && card.value) { // and some end with Tab
-    event.preventDefault();
-    card.form.requestSubmit();
-  }
-});
-
-// Once the next card is being read, the last one's verdict must not pass for its own.
-addEventListener("input", () => document.getElementById("verdict")?.remove());
-
-// Once the program has stopped, another user of this machine can take its port, so nothing may lead there any more.
-// The text stays, since the clerk may not have read the last answer. Some browsers also close the socket to send a form.
-addEventListener("DOMContentLoaded", () => {
-  new WebSocket(`ws://${location.host}/running`).onclose = () => {
-    if (sent) return;
-    for (const way of document.querySelectorAll("form, nav, .button")) way.remove();
-    for (const link of document.querySelectorAll("a")) link.removeAttribute("href");
-    document.getElementById("stopped").hidden = false;
-  };
 });

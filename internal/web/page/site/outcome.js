@@ -36,6 +36,7 @@ export function drawDone() {
   let title = titles.find((state) => states.some((other) => other === state)) ?? "none";
   const saved = states.includes("saved"); // or else the file has only the office's word that it held the ballots
   if ((saved || states.includes("held")) && (title === "refused" || title === "keptOut" || lost)) title = "partly";
+  else if (title === "refused" && states.includes("cancelled")) title = "cancelled";
   const more = title === "refused" ? "again" : ["open", "unknown", "late", "notKnown", "withdrawn"].includes(title) ? "done.vote" : "done.more";
   const unconfirmed = questions.some(({ result }) => result?.problem?.notice === "unconfirmed");
   const remains = states.includes("early") || mayBegin(visit);

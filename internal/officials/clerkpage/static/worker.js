@@ -1,0 +1,15 @@
+// This service worker stays in the browser when the program stops. It lets a tab load an address of its run only from
+// that very program, whether by a link, by Back, by a reload, or because the browser brings the tab back.
+
+const given = new URLSearchParams(location.search);
+const identity = given.get("identity") ?? "";
+importScripts(`proof.js?identity=${identity}`);
+
+addEventListener("install", () => skipWaiting());
+addEventListener("activate", (event) => event.waitUntil(clients.claim()));
+addEventListener("fetch", (event) => {
+  const { request } = event;
+  if (request.mode !== "navigate" || request.method !== "GET") return; // the tab asks for the proof before it sends a form
+  const refusal = () => new Response(given.get("stopped"), { headers: { "Content-Type": "text/plain; charset=utf-8" } });
+  event.respondWith(stillRuns(identity).then((runs) => runs ? fetch(request) : refusal()));
+});
