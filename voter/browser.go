@@ -25,6 +25,8 @@ const (
 	blockedDials = 2
 	// stalledDials is how many may run out in a row, at any replicas, before a request shows whether the office is there.
 	stalledDials = 7
+	// muteSockets is the same for those that open, and then give no frame. Each costs the voter longer than a dial.
+	muteSockets = 4
 )
 
 // A Browser is a [Transport] over a browser's WebSockets. Browsers hold those back in
@@ -43,10 +45,11 @@ type Browser struct {
 	dials    []*browserDial                // under way, the oldest first
 	opened   time.Time                     // when the last one succeeded
 	stalled  int                           // dials that have run out since then
-	held     bool                          // and a request was answered all the same
+	mute     int                           // sockets that were given up since the last frame came
+	held     bool                          // a request was answered in spite of either
 }
 
-// HoldsSockets reports whether the office answers requests, while WebSockets get no answer at all. Some proxies
+// HoldsSockets reports whether the office answers requests, while WebSockets get no answer at all, or none after their handshake. Some proxies
 // do that. Dial cannot say so, since its caller has given up on such a dial, and no longer listens.
 func (b *Browser) HoldsSockets() bool {
 	b.mu.Lock()
@@ -88,7 +91,36 @@ func (b *Browser) Dial(ctx context.Context, to federation.ReplicaID, first []byt
 	if errors.Is(err, ErrNoReason) && failures+1 >= blindDials+blockedDials {
 		err = fmt.Errorf("%w: %w", ErrBlocked, err)
 	}
-	return conn, err
+	if err != nil {
+		return conn, err
+	}
+	return &browserConn{Conn: conn, browser: b, to: to, opened: time.Now(), ctx: context.WithoutCancel(ctx)}, nil
+}
+
+// A browserConn tells its Browser whether any frame has come.
+type browserConn struct {
+	Conn
+	browser *Browser
+	to      federation.ReplicaID
+	opened  time.Time
+	ctx     context.Context
+	judged  bool // under the browser's lock
+}
+
+func (c *browserConn) Receive() ([]byte, error) {
+	frame, err := c.Conn.Receive()
+	b := c.browser
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil {
+		b.mute, b.held = 0, false
+	} else if !c.judged && time.Since(c.opened) > timing.SlowLine {
+		if b.mute++; b.mute%muteSockets == 0 {
+			go b.lookBehindStalls(c.ctx, c.to)
+		}
+	}
+	c.judged = true
+	return frame, err
 }
 
 func (b *Browser) lookBehindStalls(ctx context.Context, to federation.ReplicaID) {
@@ -97,7 +129,7 @@ func (b *Browser) lookBehindStalls(ctx context.Context, to federation.ReplicaID)
 	answers := b.answers(ctx, to)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.held = answers && b.stalled > 0
+	b.held = answers && b.stalled+b.mute > 0
 }
 
 func (b *Browser) answers(ctx context.Context, replica federation.ReplicaID) bool {
@@ -127,7 +159,7 @@ func (b *Browser) end(dial *browserDial, to federation.ReplicaID, err error) (lo
 	b.dials = slices.DeleteFunc(b.dials, func(other *browserDial) bool { return other == dial })
 	switch {
 	case err == nil:
-		b.opened, b.stalled, b.held = time.Now(), 0, false
+		b.opened, b.stalled, b.held = time.Now(), 0, b.held && b.mute > 0
 		clear(b.failures) // those at other replicas may have been this line's own
 	case errors.Is(err, ErrNoReason):
 		if b.failures == nil {

@@ -102,6 +102,53 @@ func (holdingProxy) Dial(ctx context.Context, _ federation.ReplicaID, _ []byte) 
 	return nil, ctx.Err()
 }
 
+// A mutingProxy passes a WebSocket's handshake, and no frame.
+type mutingProxy struct{ holdingProxy }
+
+func (mutingProxy) Dial(context.Context, federation.ReplicaID, []byte) (voter.Conn, error) {
+	open, end := context.WithCancel(context.Background())
+	return muteConn{open.Done(), end}, nil
+}
+
+type muteConn struct {
+	ended <-chan struct{}
+	end   func()
+}
+
+func (muteConn) Send([]byte) error { return nil }
+
+func (c muteConn) Receive() ([]byte, error) {
+	<-c.ended
+	return nil, context.Canceled
+}
+
+func (c muteConn) Close() error {
+	c.end()
+	return nil
+}
+
+func TestMuteWebSocketsAreToldFromASilentOffice(t *testing.T) {
+	for _, proxy := range []mutingProxy{{holdingProxy{true}}, {holdingProxy{false}}} {
+		synctest.Test(t, func(t *testing.T) {
+			config := configOf(0)
+			config.Choices[rail] = yes
+			b := &voter.Browser{Manifest: config.Manifest, Sockets: proxy, Web: proxy}
+			ctx, leave := context.WithTimeout(t.Context(), time.Minute)
+			defer leave()
+			told, began := false, time.Now()
+			_, _ = voter.Vote(ctx, config, b, new(voter.Memory), func(voter.Progress) {
+				if !told && b.HoldsSockets() {
+					t.Log("told after", time.Since(began))
+					told = true
+				}
+			})
+			if time.Sleep(timing.LeastDial); told != proxy.officeIsThere {
+				t.Errorf("behind %+v the voter is told that WebSockets are held: %t", proxy, told)
+			}
+		})
+	}
+}
+
 func TestWebSocketsThatAreHeldAreToldFromASilentOffice(t *testing.T) {
 	for _, proxy := range []holdingProxy{{true}, {false}} {
 		synctest.Test(t, func(t *testing.T) {

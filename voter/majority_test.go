@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -78,6 +79,30 @@ func TestOneReplicaDoesNotHideAWithdrawal(t *testing.T) {
 			t.Errorf("a check settles for one word against another: %+v, %v", found, err)
 		}
 	})
+}
+
+func TestAFoyerHasALyingReplicaSeconded(t *testing.T) {
+	ann, _ := residents()
+	for _, withdrawn := range []federation.Lanes{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var liar *federation.ReplicaID // the first to be asked
+			dials := 0
+			foyer := voter.NewFoyer(ann, scriptedOffice(func(id federation.ReplicaID) [][]byte {
+				if dials, liar = dials+1, cmp.Or(liar, &id); *liar == id {
+					return [][]byte{briefingOf(ann.Manifest, id.Replica, 0)}
+				}
+				return [][]byte{briefingOf(ann.Manifest, 1, withdrawn)}
+			}))
+			defer foyer.Close()
+			if e, err := foyer.Enquire(t.Context(), nil); !e.Alone || dials != 1 {
+				t.Fatalf("after %d dials the foyer says %+v, %v", dials, e, err)
+			}
+			e, err := foyer.Second(t.Context())
+			if err != nil || e.Alone || e.Unseconded || len(e.Withdrawn) != int(withdrawn) || dials != 2+int(withdrawn) {
+				t.Errorf("after %d dials the foyer says %+v, %v", dials, e, err)
+			}
+		})
+	}
 }
 
 // lastDoor is an office whose other machines have no power.

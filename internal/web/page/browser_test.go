@@ -139,12 +139,14 @@ func TestBrowser(t *testing.T) {
 		{"what stays on the device", village, (*polling).keepCheckCodes},
 		{"paper and late news", villageWithPaperPolls, (*polling).tellOfPaper},
 		{"a later question", villageInTwoRounds, (*polling).checkALaterQuestion},
+		{"a lying replica", village, (*polling).meetALiar},
 		{"a test letter", livetest.StartTest, (*polling).tryATestLetter},
 	}
 	if long.Wanted() {
 		shards = append(shards,
 			shard{"a withdrawn vote that was saved", village, (*polling).withdrawASavedVote},
 			shard{"a village moves", village, (*polling).followAmendments},
+			shard{"a mute WebSocket", village, (*polling).hearNothing},
 			shard{"tabs", town, (*polling).useTabs},
 			shard{"a foreign resident", classedVillage, (*polling).voteAsAForeignResident},
 			shard{"a village reaches its floor", village, (*polling).reachFloor},

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"referendum/internal/base/must"
+	"referendum/internal/lab/livetest"
+	"referendum/protocol"
 	"referendum/record"
 	"referendum/voter"
 	"referendum/voter/native"
@@ -223,4 +226,47 @@ func (s *polling) checkALaterQuestion(t *testing.T) {
 		p.says("Is this the right check code?")
 		p.hides("Warning", "cheated", "Your choice")
 	})
+}
+
+// meetALiar has the first replica that a page asks answer with the briefing of an unused code in an open vote.
+func (s *polling) meetALiar(t *testing.T) {
+	lie := protocol.Briefing{Manifest: s.Manifest.Hash, Clock: time.Now(), OnRoll: true, Open: s.Manifest.Offices[livetest.Home].Lanes()}
+	p := s.otherDevice(t)
+	enter := func(code, truth string) {
+		t.Helper()
+		p.visit(s.url)
+		p.run(fmt.Sprintf(`window.WebSocket = class extends WebSocket {
+			set onmessage(handle) {
+				const lies = (window.liar ??= this.url) == this.url;
+				super.onmessage = handle && ((event) => handle(lies ? {type: "message", data: Uint8Array.fromHex("%x").buffer} : event));
+			}
+		}`, lie.Frame()))
+		p.signIn(code)
+		p.says(truth)
+	}
+	used, cancelled, own := s.Resident(), s.Resident(), s.Resident().Code()
+	s.Lodge(s.Manifest.Mixing.Floor)
+	s.LodgeAs(used, 0, nil)
+	s.Cancel(cancelled, record.Died)
+	p.voteForCheckCode(own)
+	enter(used.Code(), "This code has already voted")
+	enter(cancelled.Code(), "This code has been cancelled")
+	s.Withdraw()
+	enter(s.Resident().Code(), "This vote has been withdrawn")
+	enter(own, "This vote has been withdrawn")
+}
+
+// hearNothing is behind a proxy that passes requests and each WebSocket's handshake, and then no frame.
+func (s *polling) hearNothing(t *testing.T) {
+	p := s.open(t, s.url)
+	p.run(`window.WebSocket = class extends WebSocket {
+		constructor(url, offer) { super(url, window.passes ? offer : offer[0]); this.passes = window.passes; }
+		send(frame) { if (this.passes) super.send(frame); }
+		set onmessage(handle) { if (this.passes) super.onmessage = handle; }
+	}`)
+	p.signIn(s.Resident().Code())
+	p.voteNo()
+	p.says("try another network")
+	p.run("window.passes = true")
+	p.says(heldHeading)
 }

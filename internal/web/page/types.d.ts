@@ -15,6 +15,8 @@ interface Client {
   leave(): void;
   /** Asks the office again about the code that is signed in. */
   enquire(code: string): Promise<Visit>;
+  /** Asks a majority about it, after a Visit that is alone. */
+  second(): Promise<Visit>;
   /** Stores the choices until they have their answer. This and the next five need a shelf that only this tab can write on. */
   keep(code: string, shelf: Shelf, choices: Choice[]): Promise<void>;
   /** Deletes the stored choices, unless their ballots have left. Reports whether any was still waiting. */
@@ -81,6 +83,8 @@ interface Visit {
   /** The option that a test code is to choose, or "" for a resident's code. */
   testAnswer: string;
   notOnRoll: boolean;
+  /** Only one replica has been asked. */
+  alone: boolean;
   /** Why the office could not be asked. The hours are then unknown. */
   unheard?: Problem;
 }

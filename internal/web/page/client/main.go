@@ -48,6 +48,7 @@ func main() {
 		"signIn":   promised(c.signIn),
 		"leave":    immediate(c.leave),
 		"choose":   immediate(c.choose),
+		"second":   promised(c.second),
 		"enquire":  promised(c.enquire),
 		"keep":     promised(c.keep),
 		"withdraw": promised(c.withdraw),

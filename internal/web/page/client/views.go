@@ -50,6 +50,7 @@ type visitView struct {
 	Floor      int            `json:"floor"`
 	Skew       int64          `json:"skew"`
 	NotOnRoll  bool           `json:"notOnRoll"`
+	Alone      bool           `json:"alone"`
 	Unheard    *problem       `json:"unheard,omitempty"`
 }
 
@@ -172,7 +173,7 @@ func visitViewOf(v *visit, results []voter.Result, enquiry voter.Enquiry, unhear
 	view := visitView{
 		Wallet: v.wallet.name, Office: office.FullName(), Questions: []questionView{}, Chosen: len(v.config.Choices) > 0, Binding: v.sent.binding(),
 		Floor: m.Mixing.Floor, Skew: enquiry.Skew.Milliseconds(), NotOnRoll: enquiry.NotOnRoll, Unheard: problemOf(unheard),
-		TestAnswer: v.config.TestAnswer(), CheckCodes: []string{},
+		TestAnswer: v.config.TestAnswer(), CheckCodes: []string{}, Alone: enquiry.Alone,
 	}
 	for _, code := range voter.CheckCodes(m, results) {
 		view.CheckCodes = append(view.CheckCodes, code.Text())

@@ -150,6 +150,9 @@ func (v *visit) describe(ctx context.Context, results []voter.Result) visitView 
 
 func (v *visit) describeKnowing(ctx context.Context, results, known []voter.Result) visitView {
 	enquiry, err := v.foyer.Enquire(ctx, known)
+	if enquiry.Alone && len(results) > 0 && !slices.ContainsFunc(results, voter.Result.Unfinished) { // no join follows that would show it false
+		enquiry, _ = v.foyer.Second(ctx) // without a majority the wallet's own word stands
+	}
 	v.skew = enquiry.Skew.Milliseconds()
 	return visitViewOf(v, results, enquiry, err)
 }
@@ -206,4 +209,18 @@ func (c *client) enquire(args []js.Value) (any, error) {
 		return nil, errNobody
 	}
 	return v.describeAnew(results), nil
+}
+
+// second says where the vote of the voter at the screen stands once a majority has been asked.
+func (c *client) second([]js.Value) (any, error) {
+	v := c.booth
+	if v == nil {
+		return nil, errNobody
+	}
+	results, err := v.recall()
+	if err != nil {
+		return nil, err
+	}
+	enquiry, err := v.foyer.Second(context.Background())
+	return visitViewOf(v, results, enquiry, nil), err
 }

@@ -75,6 +75,19 @@ export async function signIn(wish = "look", wanted = lastPress()) {
   const offered = wish === "choose" ? answerable(visit).length > 0 : !answered && mayBegin(visit);
   go(offered ? "choose" : "done", wish === "stopped" || wish === "tooLate" ? afterStop(visit, wish) : "");
   void forgetSeen();
+  if (visit.alone) void second(visit);
+}
+
+/**
+ * One replica's word is enough to show the questions. They go again if a majority knows of a ballot, a cancellation or a withdrawal.
+ * @param {Visit} visit
+ */
+async function second(visit) {
+  const news = await (await client()).second().catch(() => undefined);
+  if (booth.visit !== visit || booth.cast || !["choose", "review", "done"].includes(shown())) return;
+  if (!news?.questions.some(({ used, held, barred }) => used || held || barred)) return;
+  admit(news);
+  go("done");
 }
 
 /**
