@@ -116,6 +116,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [one-booth](one-booth.md) | What one tab may show after another was used | Current |
 | [page-weight](page-weight.md) | What a voter downloads before Cast | Current |
 | [web-servers](web-servers.md) | Serving the page and the results to many | Current |
+| [what-the-pages-say](what-the-pages-say.md) | How long a check code is kept, a stranger on the clerk's port, and the test of each fault of the pages | Current |
 | [page-lodging](page-lodging.md) | Lodging on the page, and its browser tests | Current |
 | [notices](notices.md) | The word of voters who were kept out, from the client to the results | Current |
 | [lodging-client](lodging-client.md) | Lodging in the client, and the simulator under it | Current |

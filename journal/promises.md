@@ -283,3 +283,10 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain` | It was marked | It is the first case of `TestATownThatHasLostEntriesSealsAllThatItCanMix`, which also audits the seal and checks the receipts | Not yet |
 | The mark of `TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost` | It named an accepted loss, and the test gives no order | The test is unchanged, and still fails. Its mark is *unnoticed-loss-stops-the-seal* | Not yet |
 | The planted bug *a close that lists only whom its leader names* | Its line has moved to `pool.go` | The same | Not yet |
+### Tests that changed with what the pages say
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `page.TestBrowser`, "a second device" | It demanded that a reload loses the check code, and that the alarm comes unasked | That Finish loses it and a reload does not, and that the alarm comes on the voter's word | Not yet |
+| `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Not yet |
+| `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Not yet |

@@ -43,6 +43,7 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	case c.Cause != record.Paper && c.Referendum != nil:
 		return errors.New("only --cause paper takes --referendum: a credential is cancelled for all that are open")
 	}
+	c.allowDeskBook()
 	d, rows, err := c.openRows()
 	if err != nil {
 		return err

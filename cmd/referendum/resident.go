@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,17 +17,16 @@ import (
 // deskFlags are those of a clerk's commands about residents.
 type deskFlags struct {
 	Office   string `required:"" placeholder:"ID" help:"The resident's office."`
-	PollBook string `placeholder:"FILE" help:"The office's poll book, from roll import (default: pollbook.csv, or else deskbook.csv if there is one)."`
+	PollBook string `default:"pollbook.csv" placeholder:"FILE" help:"The office's poll book, from roll import (default: ${default})."`
 	errand
 }
 
-// AfterApply is called once the command line is parsed. A clerk's own folder has only the desk's book.
-func (f *deskFlags) AfterApply() error {
-	if _, err := os.Stat(residents.DeskbookName); f.PollBook == "" && err == nil {
+// allowDeskBook takes the desk's book where there is no poll book, as in a clerk's own folder.
+// An admission must not, since it needs the files that lie beside the poll book.
+func (f *deskFlags) allowDeskBook() {
+	if _, err := os.Stat(residents.DeskbookName); err == nil && f.PollBook == residents.PollbookName {
 		f.PollBook = usualBook()
 	}
-	f.PollBook = cmp.Or(f.PollBook, residents.PollbookName)
-	return nil
 }
 
 // A desk is a clerk's poll book, and the way to the office.
@@ -64,6 +62,7 @@ func (d *desk) look(ctx context.Context, row clerk.Row) (clerk.Standing, error) 
 
 // withResident opens the desk for one resident, who is given by id.
 func (f *deskFlags) withResident(ctx context.Context, id string, use func(*desk, clerk.Row, clerk.Standing) error) error {
+	f.allowDeskBook()
 	d, err := f.open(id)
 	if err != nil {
 		return err

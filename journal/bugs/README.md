@@ -44,11 +44,16 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A candidate that had every vote waited for ever, and named nobody](candidate-with-every-vote-waits-for-ever.md)
 - [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
+- [The page lost a check code that was needed, and kept choices without a word](check-code-was-lost-and-choices-stayed.md)
 - [A check never found two replicas that had moved](check-never-found-moved-replicas.md)
 - [The second device called a ballot saved that is in no total](check-passed-a-failed-town.md)
 - [`check` passed what it had not checked](check-passes-what-it-did-not-check.md)
 - [A rebuilt parent waited for seals that were never sent to it](child-never-resends-its-seal.md)
 - [Clerks' commands did not pass an overloaded office's gate](clerks-held-at-the-gate.md)
+- [The clerk's page dropped a card, and showed the last one's Accept](clerks-page-dropped-a-card.md)
+- [The clerk's page lost track of a first signature](clerks-page-lost-track-of-a-first-signature.md)
+- [Clerks were told that a resident with a held ballot had not voted](clerks-were-not-told-of-held-ballots.md)
+- [Clerks found nobody, or were refused late and in English](clerks-were-refused-late-or-in-english.md)
 - [A client hung, hid what it knew, or gave wrong advice](client-hangs-or-misleads.md)
 - [A replica whose clock had fallen to 1970 never joined](clock-at-1970.md)
 - [One replica's leap of time lifted an embargo, and stopped a town](clock-leap-passes-for-time.md)
@@ -169,6 +174,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A hidden tab dialled once a minute, and missed the close](hidden-tab-misses-the-close.md)
 - [A holder that was not ready hid its record](holder-hides-its-record.md)
 - [`init` asked too little disk of a holder](holder-is-asked-for-too-little-disk.md)
+- [An honest device got the alarm of the second device](honest-device-got-the-alarm.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
 - [A host could not follow its guest's recount](hosts-could-not-follow-their-guests.md)
@@ -267,6 +273,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A replica could move to the host of its town's holder](move-to-a-holders-host.md)
 - [A mover was admitted as a newcomer, and a reused tray passed a second card](mover-as-newcomer-and-reused-tray.md)
 - [A mover lost a question that she had never had](mover-loses-a-question-she-never-had.md)
+- [A WebSocket that opened and stayed mute got no advice](mute-websocket-got-no-advice.md)
 - [An office closed on a crowd behind a narrow link](narrow-link-leaves-voters-in-no-count.md)
 - [A town paced the copy of the replica that it waited for](needed-replica-was-paced.md)
 - [Small counts were published without need](needless-small-counts.md)
@@ -335,6 +342,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The page called a withdrawn ballot held if it could not store the news](page-calls-a-withdrawn-ballot-held.md)
 - [The page turned a second device away, hid receipts and left things unsaid](page-misleads-or-turns-away.md)
 - [The page moved under a voter's finger](page-moves-under-a-finger.md)
+- [The voting page overlooked paper, cancellations and a withdrawal](page-overlooked-paper-and-late-news.md)
 - [The page said what it did not know, and kept a choice on the screen](page-said-what-it-did-not-know.md)
 - [The page's server filled up with idle connections, and kept its old certificate](page-server-lacks-the-ports-care.md)
 - [By default the page's server learned each voter's town](page-server-learns-the-town.md)
@@ -400,6 +408,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Voters who joined again and again took a city's turns](rejoins-were-checked-again-and-again.md)
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
+- [A reloaded tab of the clerk's page showed whoever had taken its port](reloaded-clerk-tab-gave-keys-away.md)
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
 - [Repeated moves after a correction gave a second vote](repeated-moves-gave-a-second-vote.md)
 - [A repeated command denied what the first had done](repeated-orders-were-denied.md)

@@ -10,6 +10,6 @@
 
 **Cost.** The commands' enquiries take one more connection, and so do the page's during an election. An ordinary vote sends what it did.
 
-**What is left.** The foyer still believes one replica that lies, or that has yet to notice that its leader is gone. Asking a majority there would double the enquiries of every vote. The office refuses such a ballot when it is cast.
+**A replica that lies.** The foyer still believed one that lied, or had yet to notice that its leader was gone. The page now shows the questions on that word, and meanwhile has it seconded (`voter.Foyer.Second`). If a majority knows of a ballot, a cancellation or a withdrawal, the questions go again. A voter who has her answers waits for the majority. That costs each vote on the page one more enquiry, without keys. A full office is asked nothing, as before. The rehearsal's crowd does not make that enquiry, so its figures leave it out. Without a majority the first word stands, and the office refuses such a ballot when it is cast.
 
-**Test.** `voter.TestOneReplicaDoesNotHideAWithdrawal`.
+**Test.** `voter.TestOneReplicaDoesNotHideAWithdrawal`, `TestAFoyerHasALyingReplicaSeconded`, and the shard "a lying replica" of `page.TestBrowser`.
