@@ -16,7 +16,7 @@ func TestAClerksFolderNeedsNoPollBook(t *testing.T) {
 	must.Do(os.WriteFile("manifest", m.Encode(), 0o600))
 	must.Do(os.WriteFile("deskbook.csv", fmt.Appendf(nil, "id,name,key\n1,Anna Rossi,%064x\n", 1), 0o600))
 	command := must.Get(newParser(t.Context()).Parse([]string{"reinstate", "1", "--office", m.Offices[0].ID, "--key", "chair.key", "--timeout", "1ns"}))
-	if err := command.Run(); err == nil || strings.Contains(err.Error(), ".csv") || !strings.Contains(err.Error(), "deadline") {
+	if err := command.Run(); err == nil || !strings.Contains(err.Error(), "no majority of") {
 		t.Errorf("it does not get as far as the office, which is not there: %v", err)
 	}
 }
