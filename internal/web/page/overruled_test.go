@@ -70,8 +70,12 @@ func (s *polling) withdrawTheVote(t *testing.T) {
 	p.says("Held by your office")
 	p.click("#leave")
 	choosing := s.otherDevice(t)
+	choosing.until(`about.textContent.includes("Fingerprint")`)
+	choosing.run(`const {second} = referendumClient; referendumClient.second = () => second().finally(() => window.seconded = true)`)
 	choosing.signIn(s.Resident().Code())
 	choosing.at("choose")
+	choosing.run(imported("booth.js") + `.then(({booth}) => window.seconded ||= !booth.visit.alone)`)
+	choosing.until("window.seconded") // or else she would learn of the withdrawal before she casts
 	s.Withdraw()
 
 	learns := func(p *tab) {
