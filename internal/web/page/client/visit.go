@@ -28,6 +28,7 @@ type visit struct {
 	refusals map[int]*problem // why the last vote gave a referendum no ballot
 	denied   map[int]bool     // the office's last word on the referendum's last lodgement is that it no longer holds it
 	skew     int64
+	results  []voter.Result
 
 	ticked    voter.Choices // so far
 	preparing bool
@@ -153,7 +154,7 @@ func (v *visit) describeKnowing(ctx context.Context, results, known []voter.Resu
 	if enquiry.Alone && len(results) > 0 && !slices.ContainsFunc(results, voter.Result.Unfinished) { // no join follows that would show it false
 		enquiry, _ = v.foyer.Second(ctx) // without a majority the wallet's own word stands
 	}
-	v.skew = enquiry.Skew.Milliseconds()
+	v.skew, v.results = enquiry.Skew.Milliseconds(), results
 	return visitViewOf(v, results, enquiry, err)
 }
 
@@ -217,10 +218,6 @@ func (c *client) second([]js.Value) (any, error) {
 	if v == nil {
 		return nil, errNobody
 	}
-	results, err := v.recall()
-	if err != nil {
-		return nil, err
-	}
 	enquiry, err := v.foyer.Second(context.Background())
-	return visitViewOf(v, results, enquiry, nil), err
+	return visitViewOf(v, v.results, enquiry, nil), err
 }
