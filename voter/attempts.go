@@ -113,3 +113,13 @@ func (s *Session) noteStillTrying() {
 func (s *Session) triedEarlier(a Attempt) bool {
 	return len(a.Tried) > 0 && a.Tried[0] < s.config.Began.UnixMilli()
 }
+
+// forgetLateTries drops the tries until now, which the office has dated outside a referendum's hours.
+// The device's clock may yet be set, and they must not then pass for punctual.
+func (s *Session) forgetLateTries(referendum int) {
+	a, now := s.wallet.attempt(referendum), s.config.Began.Add(s.now-s.started).UnixMilli()
+	if kept := slices.DeleteFunc(slices.Clone(a.Tried), func(t int64) bool { return t <= now }); len(kept) < len(a.Tried) {
+		a.Tried = kept
+		s.keepAttempt(a)
+	}
+}

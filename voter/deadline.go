@@ -1,13 +1,15 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"referendum/federation"
 )
 
-// This file gets a punctual voter past a firm deadline. Her join tells only of tries that her device has carried on, so an
-// office may refuse her as late while it is still open. The errand then dates her earlier visits, as it does for a notice.
+// This file keeps a voter punctual whose first try reached no door. Her join says how long ago her wallet first tried after the opening, and
+// the door dates that by the office's clock and hours. A device whose clock is wrong may pick the wrong try, if no enquiry has told it so.
+// If a firm deadline then has her refused, the errand dates her earlier visits, as it does for a notice.
 
 // mayAskAsPunctual reports whether a refusal in a lane may have been for want of her true date.
 func (s *Session) mayAskAsPunctual(lane int) bool {
@@ -27,19 +29,24 @@ func (s *Session) askAsPunctual(lane int, tried time.Time) {
 	s.dialer.replicas = s.servers
 }
 
-// earlierIn returns the field Earlier of a join for some lanes. The config's part of it counts back
-// from Cast, and so is left out if a ticket dates this visit in its place.
+// earlierIn returns the field Earlier of a join for some lanes.
 func (s *Session) earlierIn(lanes federation.Lanes) (earlier []time.Duration) {
 	c := &s.config
-	carried := c.Earlier
-	if !c.Began.Equal(c.Cast) {
-		carried = nil
+	for _, referendum := range c.office().ReferendaOf(lanes) {
+		earlier = append(earlier, max(s.earlier[referendum], s.firstTried(referendum)))
 	}
-	if len(carried)+len(s.earlier) == 0 || c.Manifest.Version < federation.SteadyVersion {
+	if c.Manifest.Version < federation.SteadyVersion || !slices.ContainsFunc(earlier, func(d time.Duration) bool { return d > 0 }) {
 		return nil
 	}
-	for _, referendum := range c.office().ReferendaOf(lanes) {
-		earlier = append(earlier, max(time.Duration(carried[referendum])*time.Millisecond, s.earlier[referendum]))
-	}
 	return earlier
+}
+
+// firstTried returns how long before this visit the wallet first tried in a referendum that had opened, or zero.
+func (s *Session) firstTried(referendum int) time.Duration {
+	c, a := &s.config, s.wallet.attempt(referendum)
+	r := &c.Manifest.Referenda[referendum]
+	if tried, found := a.triedBetween(r.Opens.Add(-c.heard.Skew), c.Began); found {
+		return c.Began.Sub(tried).Truncate(time.Millisecond)
+	}
+	return 0
 }

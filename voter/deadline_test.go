@@ -44,3 +44,37 @@ func TestAPunctualVoterGetsPastAFirmDeadline(t *testing.T) {
 		w.wantNotices(0)
 	}
 }
+
+func firmVillage(t *testing.T) *town {
+	spec := lanvaleSpec(federation.Version)
+	spec.Referenda[rail].Firm, spec.Referenda[park].Firm = true, true
+	w := newVillageOf(t, federationtest.New(spec))
+	w.FillPool(home, 0, 0)
+	return w
+}
+
+// She is back just before the closing time, on a slow line.
+func TestAPunctualVoterNeedsOnlyOneDialToGetPastAFirmDeadline(t *testing.T) {
+	const deadline, back = closes - time.Minute, closes - 8*time.Second
+	w := firmVillage(t)
+	v := w.keepOut(0, deadline-3*time.Minute, back)
+	v.RoundTrip = 1400 * time.Millisecond
+	if w.Run(closes + time.Minute - w.Now()); resultOf(v, rail).Receipt == nil {
+		t.Errorf("she has %+v", v.Results)
+	}
+}
+
+// Her clock was two minutes slow when the office refused her, so her wallet had that try before the deadline.
+func TestALatecomerStaysLateOnceHerClockIsSet(t *testing.T) {
+	const deadline = closes - time.Minute
+	for _, comes := range []time.Duration{deadline + 20*time.Second, closes + 20*time.Second} {
+		w := firmVillage(t)
+		first := w.add(func(p *simulation.Plan) { p.Arrives, p.ClockAhead = comes-w.Now(), -2*time.Minute })
+		w.Run(comes + 10*time.Second - w.Now())
+		second := w.again(first, first.Choices)
+		w.Run(3 * time.Minute)
+		wantNotice(t, first, voter.NoNotice)
+		wantNotice(t, second, voter.NoNotice)
+		w.wantNotices(0)
+	}
+}

@@ -103,6 +103,8 @@ func (s *Session) beginErrand() {
 			e.lanes |= federation.Lane(lane)
 		case refusal.Code == protocol.Closed && s.triedEarlier(a):
 			e.undated |= federation.Lane(lane)
+		case refusal.Code == protocol.Closed:
+			s.forgetLateTries(referendum)
 		}
 	}
 	if s.errand = e; e.isOver() {
@@ -253,10 +255,13 @@ func (s *Session) dateAttempts(noted *protocol.Noted, signer int) {
 			continue
 		}
 		e.undated &^= federation.Lane(lane)
-		if found && e.open.Has(lane) && s.mayAskAsPunctual(lane) { // an open office takes no notice, but it takes her vote
+		switch {
+		case found && e.open.Has(lane) && s.mayAskAsPunctual(lane): // an open office takes no notice, but it takes her vote
 			s.askAsPunctual(lane, tried)
-		} else if said.inTime {
+		case said.inTime:
 			inTime |= federation.Lane(lane)
+		default:
+			s.forgetLateTries(referendum)
 		}
 	}
 	e.lanes |= inTime

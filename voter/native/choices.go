@@ -39,7 +39,7 @@ func KeepChoices(wallet string, config *voter.Config) error {
 	}
 	config.Keep = func(choices []byte) error { return ReplaceFile(choicesFile(wallet), choices) }
 	if len(config.Choices) == 0 {
-		config.Choices, config.Cast, config.Tried, config.Earlier = earlier.Choices, earlier.Cast, earlier.Tried, earlier.Earlier
+		config.Choices, config.Cast, config.Tried = earlier.Choices, earlier.Cast, earlier.Tried
 		return nil
 	}
 	config.CastOver(&earlier, time.Now())

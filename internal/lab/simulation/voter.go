@@ -35,6 +35,7 @@ type Plan struct {
 	Later         voter.Choices // are added on another visit, Returns after the first has its answers
 	Arrives       time.Duration // from now
 	RoundTrip     time.Duration
+	ClockAhead    time.Duration          // how far the device's time of day is ahead
 	Household     func() voter.Household // is set for a web page
 	Device        *world.Device          // is set if it may stand still
 
@@ -125,7 +126,7 @@ func (v *Voter) begin() {
 	s := v.sim
 	session, err := voter.NewSession(voter.Config{
 		Manifest: s.Manifest, Office: v.Office, Key: v.Credential, Choices: v.Choices, Rand: s.NewRand(), Memo: s.Memo,
-		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld && !v.AsksLater, Began: s.Wall(),
+		Keys: s.Keys(v.Office), Household: v.Household, Lodge: v.Lodge, Stay: !v.LeavesHeld && !v.AsksLater, Began: s.Wall().Add(v.ClockAhead),
 	}, v.Wallet)
 	if err != nil {
 		s.violate(ErrStuck, "voter %d cannot start: %v", v.Number, err)
