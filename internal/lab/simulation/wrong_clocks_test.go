@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,21 +107,39 @@ func TestClocksThatAreSetBackAdmitNoLatecomer(t *testing.T) {
 	}
 }
 
-// It hears just what a town with right clocks hears if both keepers are fast, and that town must not close.
-func TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet(t *testing.T) {
+// It hears just what a town with right clocks hears if its keepers are fast. So it can neither close nor take a voter until some clocks are set.
+func TestATownThatStartsWithSlowClocksAndFewKeepersCountsNoLatecomer(t *testing.T) {
 	t.Parallel()
-	const closes, set, neighbour = 90 * sec, 120 * sec, 2
-	s := townWithKeepers(t, 2, hours{0, closes})
-	s.FillPool(neighbour, 0, sec)
-	inTime := slices.Clone(addLastCrowd(s))
-	stepClocks(s, s.Offices[leaf], -time.Hour, 5*sec, set)
-	failOffice(s, "kill", 4*sec, 6*sec)
-	if s.Pass(set - sec); s.Seal(leaf, 0) != nil || s.Seal(neighbour, 0) != nil {
-		t.Error("a count is out before the town's clocks have reached its closing time")
+	for _, slow := range []time.Duration{30 * sec, time.Hour} {
+		for keepers := 1; keepers <= 3; keepers++ {
+			t.Run(fmt.Sprint(slow, " with keepers: ", keepers), func(t *testing.T) { startSlow(t, slow, keepers) })
+		}
 	}
-	late := addHonest(s, 40, 4*sec, 5*sec)
-	if s.Pass(6 * sec); s.Seal(leaf, 0) == nil {
-		t.Error("the town has not sealed once its clocks were set")
+}
+
+// startSlow has a third keeper be down meanwhile.
+func startSlow(t *testing.T, slow time.Duration, keepers int) {
+	const closes, set, neighbour = 90 * sec, 120 * sec, 2
+	s := townWithKeepers(t, keepers, hours{0, closes})
+	if keepers == 2 {
+		s.FillPool(neighbour, 0, sec)
+	}
+	inTime, late := slices.Clone(addLastCrowd(s)), slices.Clone(addHonest(s, 40, closes+2*sec, set+5*sec))
+	stepClocks(s, s.Offices[leaf], -slow, 5*sec, set)
+	failOffice(s, "kill", 4*sec, 6*sec)
+	if keepers == 3 {
+		stopOffice(s, keepers, 5*sec, set)
+	}
+	if s.Pass(set - sec); s.Seal(leaf, 0) != nil || keepers == 2 && s.Seal(neighbour, 0) != nil {
+		t.Error("a count is out while the town cannot tell the time")
+	}
+	alarms := ""
+	each(s.Offices[leaf], func(m *world.Machine) { m.Turn(func() { alarms += simulation.NodeOn(m).Status().Alarm }) })
+	if !strings.Contains(alarms, "Set the wrong clocks") {
+		t.Errorf("the town's alarms are %q", alarms)
+	}
+	if s.Pass(31 * sec); s.Seal(leaf, 0) == nil || s.Seal(leaf, 0).IsMarked() {
+		t.Errorf("a way back after its clocks were set, the town's seal is %v", s.Seal(leaf, 0))
 	}
 	expectSaved(t, s, inTime)
 	for _, v := range late {

@@ -52,12 +52,16 @@ type Poll struct {
 	Awaited int
 	// Offices is the number of all keeper offices.
 	Offices int
+	// TakesVoters says that the office is a town. A slow time only delays any other office, but has a town count latecomers.
+	TakesVoters bool
 }
 
 // A Verdict is the outcome of a [Poll].
 type Verdict struct {
 	Time time.Time // zero if it is not known
 	Firm bool      // for the next poll
+	// Disputed says that the time is not known because keepers say that it is later.
+	Disputed bool
 }
 
 // Decide returns the time with the most votes. Of two with as many it takes the earlier, since a
@@ -66,6 +70,8 @@ type Verdict struct {
 // No time but the running one wins unless a keeper has reached it, nor while the awaited keepers could still elect another.
 // Keepers may always hold the time back. They take it forward only at a start, when the office has nothing but its own clocks
 // to go by, and only if most of them agree, and at least three. So not even all of them together can close an office that is running.
+//
+// Fewer keepers cannot show whether they are fast or the office is slow. A town that starts then has no time until either's clocks are set.
 func (p Poll) Decide() Verdict {
 	if p.Gap {
 		return p.decideAfterGap()
@@ -90,12 +96,21 @@ func (p Poll) Decide() Verdict {
 		}
 	}
 	switch isSettled := most > rivals+p.Awaited; {
+	case p.TakesVoters && !p.Firm && p.isDisputed(best):
+		return Verdict{Disputed: true}
 	case isSettled, p.isRunning(best) && p.Firm:
 		return Verdict{Time: best, Firm: p.Firm || most >= 2}
 	case p.Firm:
 		return Verdict{Time: p.Running.Latest, Firm: true}
 	}
 	return Verdict{}
+}
+
+// isDisputed reports whether some keeper is past a time that no keeper bears out, or that has fewer votes than that keeper's.
+func (p Poll) isDisputed(t time.Time) bool {
+	return !t.IsZero() && slices.ContainsFunc(p.Keepers, func(k Keeper) bool {
+		return isEarlier(t, k.Earliest) && (p.keepersFor(t) == 0 || p.votesFor(k.Earliest) > p.votesFor(t))
+	})
 }
 
 // decideAfterGap holds one poll as after a leap and one as after a pause, and takes the earlier time.

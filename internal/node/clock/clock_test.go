@@ -54,6 +54,12 @@ func TestDecide(t *testing.T) {
 		"a pause while all keepers are fast":       {Poll{Own: right, Running: At(right), Firm: true, Gap: true, Keepers: keepers(fast, fast)}, right},
 		"a leap against one keeper":                {Poll{Own: fast, Running: At(fast), Firm: true, Gap: true, Keepers: keepers(right)}, right},
 		"a gap without keepers":                    {Poll{Own: right, Running: At(right), Firm: true, Gap: true}, unknown},
+		"a town that starts behind both keepers":   {Poll{Own: slow, Keepers: keepers(right, right), Offices: 2, TakesVoters: true}, unknown},
+		"or behind its only keeper":                {Poll{Own: slow, Keepers: keepers(right), Offices: 1, TakesVoters: true}, unknown},
+		"or behind most of those that answer":      {Poll{Own: slow, Keepers: keepers(slow, right, right, right), Offices: 6, TakesVoters: true}, unknown},
+		"a town that one of two keepers bears out": {Poll{Own: right, Keepers: keepers(right, fast), Offices: 2, TakesVoters: true}, right},
+		"a town that three keepers overrule":       {Poll{Own: slow, Keepers: keepers(right, right, right), Offices: 3, TakesVoters: true}, right},
+		"a running town behind both keepers":       {Poll{Own: right, Running: At(right), Firm: true, Keepers: keepers(fast, fast), TakesVoters: true}, right},
 		"a start at which a slow keeper was first": {Poll{Own: right, Running: At(slow), Keepers: keepers(slow, right)}, right},
 	} {
 		if got := c.poll.Decide().Time; !got.Equal(c.want) {

@@ -28,7 +28,7 @@ func (n *Node) QuietStatus() api.Status {
 	r := n.replica.Status()
 	status := api.Status{Ready: r.Ready && r.Waiting == "", Waiting: r.Waiting, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Clock: n.host.Wall()}
 	status.Time = n.timeOrOwn()
-	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm), n.replica.Occasion()
+	status.Alarm, status.Occasion = cmp.Or(n.cosign.Alarm(), r.Alarm, n.replica.TimeInDispute()), n.replica.Occasion()
 	status.LeftOut, status.Unstarted = n.replica.LeftOut(), n.replica.Unstarted()
 	n.presence.report(&status)
 	status.OfficialsReplaced = n.boards.Counts()

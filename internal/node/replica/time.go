@@ -17,17 +17,10 @@ const keeperClockAge = timing.IdleKeepers + lately
 // since this process started or was last paused. Only a leader hears them all, and the others follow it.
 func (r *Replica) Clock() (time.Time, bool) {
 	now := r.steadyNow()
-	poll := clock.Poll{Offices: len(r.panel.offices)}
-	if r.HasAgreed() {
-		// This host's steady clock may run fast, so the time is still running if a majority's have carried it less far.
-		poll.Running = clock.Span{Earliest: earlier(r.origin, r.carriedByMajority(r.origin)), Latest: r.origin}
-		poll.Firm, poll.Gap = r.firmTime, r.gap.open
-	}
-	var heard bool
-	if poll.Own, heard = r.ownOrigin(now); !heard {
+	poll, heard := r.pollClocks(now)
+	if !heard {
 		return time.Time{}, false
 	}
-	poll.Keepers, poll.Awaited = r.rememberedClocks(now)
 	verdict := poll.Decide()
 	isOwn := verdict.Time.Equal(poll.Own)
 	if !isOwn && r.status.Leading {
@@ -43,6 +36,33 @@ func (r *Replica) Clock() (time.Time, bool) {
 	// While a start waits for its keepers, the few that are up may share a time server with this office.
 	r.firmTime = verdict.Firm && (r.firmTime || r.recovery == nil)
 	return r.origin.Add(now), true
+}
+
+// pollClocks reports false if too few replicas were heard lately.
+func (r *Replica) pollClocks(now time.Duration) (poll clock.Poll, heard bool) {
+	poll = clock.Poll{Offices: len(r.panel.offices), TakesVoters: r.signer.Manifest().Offices[r.id.Office].Municipal()}
+	if r.HasAgreed() {
+		// This host's steady clock may run fast, so the time is still running if a majority's have carried it less far.
+		poll.Running = clock.Span{Earliest: earlier(r.origin, r.carriedByMajority(r.origin)), Latest: r.origin}
+		poll.Firm, poll.Gap = r.firmTime, r.gap.open
+	}
+	if poll.Own, heard = r.ownOrigin(now); !heard {
+		return poll, false
+	}
+	poll.Keepers, poll.Awaited = r.rememberedClocks(now)
+	return poll, true
+}
+
+// TimeInDispute says in words that a town which has started cannot tell the time, and what to do about it. It is empty if that is not so.
+func (r *Replica) TimeInDispute() string {
+	if r.firmTime {
+		return ""
+	}
+	if poll, heard := r.pollClocks(r.steadyNow()); !heard || !poll.Decide().Disputed {
+		return ""
+	}
+	return "this office has started with clocks that are behind its keepers', and cannot tell which are right. It takes no voters " +
+		"until they agree, and makes that time up. Set the wrong clocks, which `referendum check` names"
 }
 
 // heardClocks is a result of [Replica.keepersClocks] that has every keeper office. Only another answer,
