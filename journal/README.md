@@ -43,6 +43,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [faint-signs](faint-signs.md) | Which weak signs of an outage mark a seal or hold the doors, and why silence alone is none | Current |
 | [ringing-back](ringing-back.md) | How a town tells a last dropout from an outage, by probing the devices of voters who have finished | Current |
 | [tickets](tickets.md) | A ticket waits until a majority has the join; why a firewall can leave no evidence | Current |
+| [close-last-cases](close-last-cases.md) | Why a second device and a cut-off door have no fix, and why the ring does not count against hang-ups | Current |
 | [guestbook](guestbook.md) | Joins are kept by all replicas, outside the log, and a majority seconds the close | Current |
 | [ten-minutes](ten-minutes.md) | The default time between last call and the close | Superseded in part: [close-by-gaps](close-by-gaps.md) made it twelve |
 | [roll-call](roll-call.md) | Who is owed at the close | Superseded by [lost-time](lost-time.md) |

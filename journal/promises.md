@@ -261,6 +261,17 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Not yet |
 | `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Not yet |
 
+### Tests that were replaced during the last work on the close
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet` | It had a town serve by slow clocks, which [counts latecomers](bugs/slow-clocks-and-few-keepers.md), and wanted the seal 5 s after they were set | As `TestATownThatStartsWithSlowClocksAndFewKeepersCountsNoLatecomer`: the same voters saved, latecomers who come *before* the clocks are set refused, an alarm, and a clean seal one way back after, with one to three keepers | Not yet |
+| The straggler's case in `line/testdata/deadline.txt` | It demanded that one straggler [void a deadline](bugs/one-straggler-voided-a-deadline.md) | That one does not, that three do, and that the seal lists them | Not yet |
+| `voter.TestALaterVisitIsDatedFromCast` | An added question's earlier date came from the kept choices | The same join, from a wallet that has the first visit's try. It now begins at the opening | Not yet |
+| `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Not yet |
+| The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Not yet |
+| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Not yet |
+
 ## A promise that the firm deadline has narrowed
 
 "A voter who is back before the closing time is served" and "using a second device costs no vote" now have [one exception](../docs/guarantees.md#unseen-outages). It needs a plan that names `deadline`, a first try that reached no server, an outage that the office has not seen, and a second device after the deadline. That device sends the same bytes as a latecomer's, so [no rule can serve one and refuse the other](bugs/vote-after-the-deadline-counted.md#punctual-voters-were-refused). A plan that names `closes` keeps both promises whole.

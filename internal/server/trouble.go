@@ -3,6 +3,10 @@ package server
 import (
 	"sync/atomic"
 	"time"
+
+	"referendum/internal/server/admission"
+	"referendum/internal/timing"
+	"referendum/internal/transport"
 )
 
 // heldUp is the delay from which a voter may take the process for dead, and go elsewhere.
@@ -12,6 +16,7 @@ const heldUp = 500 * time.Millisecond
 type trouble struct {
 	at    atomic.Int64 // for want of room
 	stood atomic.Int64 // because it was starting, or stood still
+	stuck atomic.Int64 // see [turns.StuckDial]
 }
 
 // note says that the process has turned somebody away, or kept them waiting. The close makes up for that.
@@ -27,6 +32,16 @@ func (t *turns) Troubled() time.Duration {
 
 // TurnedAway implements host.Host.
 func (t *turns) TurnedAway() time.Duration { return time.Duration(t.trouble.at.Load()) }
+
+// noteIfStuck looks at a connection that ends before its join.
+func (t *turns) noteIfStuck(c *admission.Client) {
+	if !c.Own && t.Now()-c.Accepted >= timing.Unacked && transport.IsStuck(c.Wire) {
+		t.trouble.stuck.Store(int64(c.Accepted))
+	}
+}
+
+// StuckDial implements host.Host.
+func (t *turns) StuckDial() time.Duration { return time.Duration(t.trouble.stuck.Load()) }
 
 // noticeDelay learns of a pause from an alarm that is late. Whoever asks about trouble has a timer running.
 func (t *turns) noticeDelay() {

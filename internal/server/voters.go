@@ -24,10 +24,13 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	defer c.Close()
 	defer socket.Close()
 	frame, opening := s.awaitJoin(socket, c)
+	t := s.turns
 	if frame == nil {
+		if socket.Ending() != host.Goodbye {
+			t.noteIfStuck(c)
+		}
 		return
 	}
-	t := s.turns
 	opening.Genuine = s.admission.NoteJoin(c, frame)
 	waited, seated := s.admission.AwaitSeat(socket, c)
 	if !seated { // a page cannot read the status of a refused upgrade, but it can read a frame
@@ -42,6 +45,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
 	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
 	socket.OfferTo(&t.farewells)
+	opening.Proxied = s.admission.Gate != nil && s.admission.Gate.IsBehindProxy() || t.farewells.IsShared(c.RemoteAddr())
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
 	for {
 		v.waiting <- struct{}{}

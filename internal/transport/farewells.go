@@ -30,7 +30,20 @@ type parted struct {
 
 func (f *Farewells) isShared(source string) bool {
 	first := slices.Index(f.sources, source)
-	return slices.Contains(f.sources[first+1:], source)
+	return first >= 0 && slices.Contains(f.sources[first+1:], source)
+}
+
+// IsShared reports whether two of the last voters who have finished had an address, as they do behind a proxy.
+func (f *Farewells) IsShared(address net.Addr) bool {
+	source := sourceOf(address)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.isShared(source)
+}
+
+func sourceOf(address net.Addr) string {
+	source, _, _ := net.SplitHostPort(address.String())
+	return source
 }
 
 // keep takes a connection on, if it wants one. The caller closes its own descriptor as usual, and must write nothing more.
@@ -45,7 +58,7 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	}
 	socket, ok := holdOpen(conn)
 	if ok {
-		source, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		source := sourceOf(conn.RemoteAddr())
 		f.sources = append(f.sources[max(len(f.sources)+1-host.MaxFarewells, 0):], source)
 		f.kept.Keep(parted{socket, source}, time.Since(f.since))
 		closeAll(f.kept.Shed(time.Since(f.since)))

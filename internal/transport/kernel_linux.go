@@ -28,6 +28,17 @@ func HasLeft(conn net.Conn) (left bool) {
 	return left
 }
 
+// IsStuck reports whether the kernel has seen a packet of conn stay lost. Either it is sending one for the third
+// time, or it has got one from beyond a gap, and no orderly close has shown that the gap was filled.
+// Somebody who merely connects and says nothing, as a scanner of ports does, causes neither.
+func IsStuck(conn net.Conn) (stuck bool) {
+	WithSocket(conn, func(fd int) {
+		info, err := tcpInfo(fd)
+		stuck = err == nil && (info.Retransmits > 1 || info.Rcv_ooopack > 0 && info.State != unix.BPF_TCP_CLOSE_WAIT)
+	})
+	return stuck
+}
+
 // unreachable reports whether the kernel is sending to conn again, and has had no packet from it for d.
 func unreachable(conn net.Conn, d time.Duration) (lost bool) {
 	WithSocket(conn, func(fd int) {

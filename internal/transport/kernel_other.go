@@ -15,6 +15,9 @@ func AwaitHellos(*net.TCPListener) {}
 // HasLeft reports false, since there is no way to know before reading.
 func HasLeft(net.Conn) bool { return false }
 
+// IsStuck is not known here.
+func IsStuck(net.Conn) bool { return false }
+
 // Carried is not known here.
 func Carried(net.Conn) uint64 { return 0 }
 

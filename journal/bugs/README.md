@@ -186,6 +186,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An interrupted `cancel` left residents with no ballot](interrupted-cancel.md)
 - [An interrupted `test cast` made a sound office fail its test](interrupted-test-cast.md)
 - [A name's IPv6 address hid that an office had hung up](ipv6-name-hides-a-hang-up.md)
+- [A join left out the tries that its wallet had](join-left-out-the-wallets-tries.md)
 - [A keeper could forget a term, and still say that it knew](keeper-forgot-its-own-damage.md)
 - [A keeper was healthy before its neighbour could restart on its word](keeper-ready-before-it-is-assured.md)
 - [A keeper with too small a disk kept three offices from ever starting](keeper-short-of-room-is-silent.md)
@@ -316,6 +317,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [One old disk did not end the wait](one-old-disk-does-not-end-the-wait.md)
 - [One refusal and a timeout cost a punctual voter her notice](one-refusal-erases-a-punctual-voters-choices.md)
 - [One stale replica hid a cancellation or a recorded failure](one-replica-says-nothing-there.md)
+- [One slow voter voided a firm deadline, and no seal showed it](one-straggler-voided-a-deadline.md)
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [Only a note kept the two sides of a secret apart](only-a-note-kept-secrets-apart.md)
@@ -463,12 +465,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [With a short last call, the close came before a cut uplink was noticed](short-last-call.md)
 - [A vote that 0.11.0 began went on at too few keepers, with no order](short-list-outlived-the-upgrade.md)
 - [The default patience had most of a province's ballots lodged](short-patience-lodged-too-many.md)
+- [Two signs at a door reached no seal](signs-that-reached-no-seal.md)
 - [A second fault made an office forget that its uplink had been down](silence-dropped-unjudged.md)
 - [A silent office passed for closed](silence-passed-for-closed.md)
 - [A recount showed a late envelope while the district was down](silent-district-showed-a-late-envelope.md)
 - [A silent proxy used up the monitor's files](silent-proxy-used-up-all-files.md)
 - [A town that was switched off hid its withdrawal](silent-town-hid-its-withdrawal.md)
 - [The simulation blamed a replica that a wrong clock had made start anew](simulation-blamed-an-outdated-replica.md)
+- [A town with slow clocks and few keepers counted latecomers](slow-clocks-and-few-keepers.md)
 - [A town that started with slow clocks counted latecomers, and one with clocks set back took no return](slow-clocks-at-a-start.md)
 - [Witnesses that could not tell the time held up a close](slow-clocks-call-close-a-lie.md)
 - [Connections that were still getting through were closed as stalled](slow-connections-were-closed-as-stalled.md)
@@ -517,6 +521,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Two replicas exchanged tickets without end](tickets-without-end.md)
 - [Each tool judged by itself whether a tie-break was needed](tie-break-is-judged-in-four-places.md)
 - [A town that had not heard of a replacement took the old key's orders](town-takes-a-replaced-officials-order.md)
+- [An overloaded town did not say that it could not count](trickle-got-the-weaker-mark.md)
 - ["Try again" dropped the receipts on the screen](try-again-dropped-receipts.md)
 - [A member of the final run was not awaited past a second dead replica](two-dead-doors-in-the-final-run.md)
 - [Two desks admitted two residents with one spare](two-desks-admit-with-one-spare.md)

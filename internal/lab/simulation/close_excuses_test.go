@@ -88,28 +88,28 @@ func (e *evening) wayBack() time.Duration {
 	return large + time.Duration(e.AddedDoors)*perDoor + slowLines
 }
 
-// heldByLiars returns until when they can keep the office open. Twenty who get in, and say that
-// they were kept out, look like a crowd behind a narrow link. That blackout lasts until the last of them.
+// excusesWaits reports whether an open bug may make this close late, or cost it a vote. With the default times none does.
+func (e *evening) excusesWaits() bool { return !e.Unexcused && e.LastCall != defaultLastCall }
+
+// heldByLiars returns until when they can keep the office open. Twenty who get in, and say that they were kept out, send the
+// bytes of a crowd behind a narrow link. Under any plan that blackout lasts until the last of them, and the seal must list it.
 func (e *evening) heldByLiars(q int) time.Duration {
-	var gotIn []time.Duration
+	var gotIn, ends []time.Duration
 	for _, p := range e.people {
 		if p.lies && len(p.heard) > 0 && (p.answeredAt > 0 || p.quitAt > 0) {
 			gotIn = append(gotIn, p.heard[0])
 		}
-	}
-	var ends []time.Duration
-	if len(gotIn) >= federation.MinFloor {
-		ends = slices.Clone(gotIn)
-	}
-	for _, p := range e.people {
-		if p.lies && len(p.heard) > 0 && e.passesForAStraggler(p, q) {
+		if p.lies && len(p.heard) > 0 && e.excusesWaits() && e.passesForAStraggler(p, q) {
 			ends = append(ends, p.heard[0])
 		}
+	}
+	if len(gotIn) >= federation.MinFloor && !e.Unexcused && (e.excusesWaits() || e.lists(q, shutting.CutOff, outage{from: slices.Min(gotIn), to: slices.Max(gotIn)})) {
+		ends = append(ends, gotIn...)
 	}
 	for _, o := range e.feignedOutages(q) {
 		ends = append(ends, o.to)
 	}
-	if e.Unexcused || len(ends) == 0 {
+	if len(ends) == 0 {
 		return 0
 	}
 	return slices.Max(ends) + e.wayBack()
@@ -137,8 +137,7 @@ func (e *evening) passesForAStraggler(liar *resident, q int) bool {
 	return liar.Arrives < max(e.closes(0), e.closes(1)) || gotIn(lastCall+sec, at-firstBack) == 0 && gotIn(at-firstBack, at) >= 3
 }
 
-// markedByLiars reports whether three came within a way back of a question's close, or one was turned away before it.
-// They pass for stragglers, behind whom there may be more.
+// markedByLiars reports whether three came within a way back of a question's close. They pass for stragglers, behind whom there may be more.
 func (e *evening) markedByLiars(q int) bool {
 	came, closed := 0, e.Seal(leaf, q).Closed.Sub(federationtest.Opens)
 	for _, p := range e.people {
@@ -146,11 +145,7 @@ func (e *evening) markedByLiars(q int) bool {
 			came++
 		}
 	}
-	turnedAway := func(p *resident) bool { // a seal has its time to the second
-		return p.lies && p.refused[q] > 0 && p.refused[q] < closed+sec
-	}
-	isExcused := !e.Unexcused || e.LastCall == defaultLastCall // no closing time prevents a mark
-	return isExcused && (came >= 3 || slices.ContainsFunc(e.people, turnedAway))
+	return !e.Unexcused && came >= 3
 }
 
 // feignedOutages returns the lulls from before a last call at whose end a liar has come, before that question's closing time.
@@ -158,7 +153,7 @@ func (e *evening) markedByLiars(q int) bool {
 // A lull counts only for a question whose own seal lists it, as an interruption that was reported.
 func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 	const soonAfter = 4 * sec
-	if e.Unexcused {
+	if !e.excusesWaits() {
 		return nil
 	}
 	joins := []time.Duration{0}
@@ -183,7 +178,7 @@ func (e *evening) feignedOutages(sealed int) (feigned []outage) {
 // heldByLostGoodbyes returns until when those can keep a question open. Their limit counts from last call at a calm office,
 // and otherwise from the closing time or the way back from an outage.
 func (e *evening) heldByLostGoodbyes(q int) time.Duration {
-	if e.Unexcused || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
+	if !e.excusesWaits() || !slices.ContainsFunc(e.outages, e.lostGoodbyes) {
 		return 0
 	}
 	if since := (outage{from: 3 * sec, to: e.closes(q)}); !e.lists(q, shutting.Down, since) && !e.lists(q, shutting.CutOff, since) {
@@ -215,5 +210,5 @@ func (e *evening) deadDoorExplains(w *resident) bool {
 	killsADoor := func(fault string) bool {
 		return fault == "replica0-off" || fault == "door-restart" || fault == "door-flaps"
 	}
-	return !e.Unexcused && e.Village && slices.ContainsFunc(e.Faults, killsADoor) && w.heard[0]-w.Arrives < twoDials+4*w.RoundTrip
+	return e.excusesWaits() && e.Village && slices.ContainsFunc(e.Faults, killsADoor) && w.heard[0]-w.Arrives < twoDials+4*w.RoundTrip
 }

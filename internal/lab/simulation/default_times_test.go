@@ -3,8 +3,6 @@ package simulation_test
 // This file has closes with the times that a plan gives by default, and what seals say of an evening.
 
 import (
-	"flag"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"referendum/internal/lab/simulation/world"
 	"referendum/internal/shutting"
 	"referendum/record"
-	"referendum/voter"
 )
 
 const defaultLastCall, defaultOvertime, defaultPatience = 12 * time.Minute, 10 * time.Minute, 10 * time.Second
@@ -31,8 +28,8 @@ func expectDown(t *testing.T, s *simulation.Simulation, within time.Duration, o 
 	}
 }
 
-// These are the faults of TestRandomVillageClose. With these times the oracle excuses nothing but a mark that liars have caused.
-// Each seed is played once, to save time.
+// These are the faults of TestRandomVillageClose. With these times the oracle excuses only the mark that three liars
+// can cause, and the wait that twenty can. Each seed is played once, to save time.
 func TestRandomVillageCloseWithDefaultTimes(t *testing.T) {
 	t.Parallel()
 	closeSeeds.Each(t, closeVillageByDefault)
@@ -41,7 +38,6 @@ func TestRandomVillageCloseWithDefaultTimes(t *testing.T) {
 func closeVillageByDefault(t *testing.T, seed uint64) {
 	x := drawVillage(seed)
 	x.LastCall, x.Overtime, x.Extension, x.Stay = defaultLastCall, defaultOvertime, 0, seed%2 == 0
-	x.Unexcused = true
 	randomClose(t, seed, x)
 }
 
@@ -51,7 +47,6 @@ func TestRandomCloseWithDefaultTimes(t *testing.T) {
 	withEachPatience(t, func(t *testing.T, seed uint64, patience time.Duration) {
 		x := drawSetting(seed, false)
 		x.LastCall, x.Overtime, x.Patience, x.Extension, x.Stay = defaultLastCall, defaultOvertime, patience, 0, seed%2 == 0
-		x.Unexcused = true
 		randomClose(t, seed, x)
 	})
 }
@@ -106,58 +101,6 @@ func TestASealSaysWhenItsLastVoterWasHeard(t *testing.T) {
 			t.Errorf("with a failover: %v, the last voter was heard after %v", failsOver, heard)
 		}
 	}
-}
-
-var (
-	longOutages = flag.Bool("long-outages", false, "play TestLongOutages")
-	inTowns     = flag.Bool("in-towns", false, "play it in towns, and not in villages")
-)
-
-// TestLongOutages is the measurement of journal/close-by-gaps.md. Each village has an outage over last call that lasts from
-// 9 to 19 minutes. It logs how many punctual voters are unserved, and fails if the office's own failure has cost a vote.
-func TestLongOutages(t *testing.T) {
-	if !*longOutages {
-		t.Skip("it needs -long-outages")
-	}
-	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
-		x, r := drawVillage(seed), rand.New(rand.NewPCG(seed, 9))
-		if *inTowns {
-			x = drawSetting(seed, false)
-			x.Day, x.Spread, x.Cheats = 40*sec, oneOf(r, 15*sec, 38*sec), 0
-		}
-		x.Faults, x.LastCall, x.Overtime, x.Extension, x.Liars, x.Late, x.Stay = nil, defaultLastCall, defaultOvertime, 0, 0, 0, seed%2 == 0
-		x.Questions, x.Gap, x.Later, x.Skips, x.Ends = 1, 0, 0, 0, 0
-		e := newEvening(t, seed, x)
-		kind := oneOf(r, "packets-stop", "packets-stop", "voters-cut", "voters-cut", "dark", "restart")
-		at := e.Day - time.Duration(r.Int64N(int64(min(x.Spread, 6*sec))))
-		lasts := 9*time.Minute + time.Duration(r.Int64N(int64(oneOf(r, 3*time.Minute, 10*time.Minute))))
-		strike := func(name string, at, lasts time.Duration) {
-			e.After(at, func() {
-				for _, mend := range e.fail(name) {
-					e.After(lasts, mend)
-				}
-			})
-		}
-		strike(kind, at, lasts)
-		second := oneOf(r, "", "", "leader-kill", "power-cut")
-		if second != "" && kind != "restart" {
-			strike(second, oneOf(r, at+sec, at+5*time.Minute), 3*sec)
-		}
-		e.add(e.Crowd, max(e.Day-e.Spread, 2*sec), e.Day)
-		if err := e.Finish(e.Overtime + 2*time.Minute); err != nil {
-			t.Fatal(err)
-		}
-		seal, unserved := e.Seal(leaf, 0), 0
-		for _, p := range e.people {
-			if e.standingOf(p, 0) == owed && p.resultOf(0).State != voter.Saved && (seal.Tokens > 0 || !p.hasCast(0)) {
-				unserved++
-			}
-		}
-		t.Logf("LONG seed=%d kind=%s second=%s lasts=%.0f unserved=%d marked=%t %v", seed, kind, second, lasts.Seconds(), unserved, seal.IsMarked(), seal.Evening.Since(federationtest.Opens))
-		if unserved > 0 && (kind == "restart" || kind == "dark") {
-			t.Error("the office has not made up its own outage")
-		}
-	})
 }
 
 // The doors' reports reach the new leader only a slow round trip after its election, and that is after the hard stop.

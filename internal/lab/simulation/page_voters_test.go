@@ -97,6 +97,7 @@ func TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan(t *testing.T) {
 	t.Parallel()
 	const mended = townLastCall + 10*time.Minute - 4*sec
 	cutOffTwo(t, federation.LineageVersion-1, 10*time.Minute, mended)
+	cutOffTwo(t, federation.Version, 10*time.Minute, mended)
 	cutOffTwo(t, federation.Version, defaultLastCall, mended)
 	cutOffTwo(t, federation.Version, defaultLastCall, mended+84*sec)
 }

@@ -136,3 +136,33 @@ func TestLateAnswersEndNoDoubt(t *testing.T) {
 	s.Pass(defaultCloses + 2*time.Minute)
 	expectSaved(t, s, s.Voters)
 }
+
+// The way loses all long packets. The ring's short ones pass, and the dials of those who are kept out get stuck at the doors.
+func TestDialsThatGetStuckMarkTheSeal(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name                string
+		lostGoodbyes, stuck int
+		heardSince, marked  bool
+	}{
+		{"after a last voter who has finished", 0, 2, false, true},
+		{"after a doubt that the ring has ended", 1, 2, false, true},
+		{"one is a dropout", 0, 1, false, false},
+		{"a voter gets through afterwards", 0, 2, true, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, last := rushEndingWith(t, 1)
+			loseGoodbyes(s, last[:c.lostGoodbyes]...)
+			for i := range c.stuck {
+				s.After(faintFails+time.Duration(12+i)*sec, s.Offices[leaf][i].StickDial)
+			}
+			if c.heardSince {
+				arriving(s, faintFails+time.Minute, 20*time.Millisecond)
+			}
+			s.Pass(defaultCloses + 3*sec)
+			if seal := s.Seal(leaf, 0); seal.IsMarked() != c.marked {
+				t.Errorf("the seal has cut-short %d, and lists %v", seal.CutShort, seal.Evening.Since(federationtest.Opens))
+			}
+		})
+	}
+}

@@ -131,7 +131,7 @@ func (l *Link) request() {
 	l.toServer(Connected, nil, func(s Server) {
 		l.toClient(l.client.Connected)
 		l.arriving = false
-		s.Connected(l.conn, host.Opening{Accepted: l.accepted})
+		s.Connected(l.conn, host.Opening{Accepted: l.accepted, Proxied: l.machine.Proxied})
 		if !l.serverClosed {
 			l.emit(FrameIn, l.first)
 			s.Frame(l.conn, bytes.Clone(l.first))

@@ -14,6 +14,7 @@ import (
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/host"
 	"referendum/internal/node/replica"
+	"referendum/internal/timing"
 )
 
 // A Program is what a machine runs.
@@ -35,6 +36,8 @@ type Machine struct {
 	Lag time.Duration
 	// Overload is zero while it has room for all voters.
 	Overload Overload
+	// Proxied says that voters reach it through a proxy, and that it knows so.
+	Proxied bool
 	// Room, if set, gives each of its processes the way to a waiting room.
 	Room func(host.Host) host.Room
 	// Stopped, if set, is told whenever a process ends: with the program's
@@ -153,6 +156,7 @@ type process struct {
 	pause      stall
 	troubled   time.Duration // when it started, or last resumed
 	turnedAway time.Duration // when its overload last cost a voter a dial
+	stuckDial  time.Duration
 
 	linked    []*process                        // those it has exchanged messages with
 	callers   map[federation.ReplicaID]*process // the last to send it a message, for each replica
@@ -164,6 +168,14 @@ func (p *process) alive() bool { return p.machine.process == p }
 
 func (p *process) Troubled() time.Duration   { return max(p.troubled, p.turnedAway) }
 func (p *process) TurnedAway() time.Duration { return p.turnedAway }
+func (p *process) StuckDial() time.Duration  { return p.stuckDial }
+
+// StickDial has the machine find that a dial from timing.Unacked ago has got stuck before its join.
+func (m *Machine) StickDial() {
+	if p := m.process; p != nil {
+		p.stuckDial = p.Now() - timing.Unacked
+	}
+}
 
 func (p *process) Room() host.Room {
 	if p.machine.Room == nil {

@@ -19,6 +19,8 @@ type partings struct {
 	turnedAt               time.Duration
 
 	untold []loss // their packets stopped while there was no leader
+
+	stuckDial time.Duration // the last of which a leader has been told
 }
 
 type loss struct {
@@ -82,4 +84,12 @@ func (d *Door) tellLosses() {
 		}
 	}
 	d.untold = nil
+}
+
+// tellStuckDial tells of a voter whose packets have stopped before she could join, as they do on a way that loses all long ones.
+func (d *Door) tellStuckDial() {
+	if at := d.Host.StuckDial(); at != d.stuckDial && d.leader != replica.NoLeader {
+		d.stuckDial = at
+		d.Outbox.Add(d.leader, Note{Kind: Stuck, Body: Trouble{at, d.Host.Now()}.Encode(d.Host.Now())})
+	}
 }

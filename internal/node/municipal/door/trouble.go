@@ -155,6 +155,7 @@ func (d *Door) Look() {
 	d.looked = now
 	d.noteStart()
 	d.keepDiary()
+	d.tellStuckDial()
 	// A note may be lost, so it is repeated for as long as it matters.
 	if now-d.reported >= timing.Tick && (d.matters(d.trouble) || d.matters(d.overload)) {
 		d.report()

@@ -3,6 +3,7 @@ package line
 import (
 	"time"
 
+	"referendum/internal/node/municipal/door"
 	"referendum/internal/shutting"
 	"referendum/internal/timing"
 )
@@ -21,7 +22,7 @@ type hush struct {
 }
 
 // A hush of this weight is an interruption. One voter who hangs up or falls silent weighs half of it, since calm evenings
-// often end with such a dropout. One whose packets stop has not left by choice, and is enough.
+// often end with such a dropout. One whose packets stop has not left by choice, and is enough. So is one behind a proxy, which would hide that.
 const suspectHush = 2
 
 // suspect enters a faint sign that has lasted from some time until now. It is an interruption like any other if the closing time is so long
@@ -38,26 +39,40 @@ func (l *Line) suspect(by sign, cause shutting.Cause, from time.Duration) {
 // missInHush notes a voter who has gone missing by some time, unless another has got through since.
 func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 	h, weight := &l.blackout.hush, suspectHush/2
-	if how == stopped {
+	if c := l.callers[index]; how == stopped || c != nil && c.last.proxied {
 		weight = suspectHush
 	}
 	if !l.canBeMissed(index) || weight <= h.missed[index] || goneBy < h.since {
 		return
 	}
+	if h.missed == nil {
+		h.missed = map[int]int{}
+	}
+	l.addToHush(weight - h.missed[index])
+	if h.missed[index] = weight; how == stopped {
+		h.ofStopped, h.cutOff = h.ofStopped+weight, h.cutOff || l.stoppedDead()
+		l.noteStopped()
+	}
+}
+
+// takeStuck takes a door's word that a dial has got stuck, unless a voter has got through since. Nobody
+// knows whose it was, so it weighs no more than a dropout. A ring does not refute it, since short packets may pass.
+func (l *Line) takeStuck(body []byte) {
+	h := &l.blackout.hush
+	if dial, err := door.ParseTrouble(body, l.Host.Now()); err == nil && dial.Began >= h.since && h.weight-h.ofStopped < suspectHush {
+		l.addToHush(suspectHush / 2)
+	}
+}
+
+func (l *Line) addToHush(weight int) {
+	h := &l.blackout.hush
 	if h.weight == 0 {
 		h.from = l.evening.spoke
 	}
 	if h.from == shutting.LongAgo { // an earlier leader heard that voter, and before the evening
 		h.from = min(l.elected, l.steadyOf(l.watchedFrom(l.office.Lanes()&^l.Box.Closed())))
 	}
-	if h.missed == nil {
-		h.missed = map[int]int{}
-	}
-	h.weight, h.missed[index], l.stale = h.weight+weight-h.missed[index], weight, true
-	if how == stopped {
-		h.ofStopped, h.cutOff = h.ofStopped+weight, h.cutOff || l.stoppedDead()
-		l.noteStopped()
-	}
+	h.weight, l.stale = h.weight+weight, true
 }
 
 // forgetStopped takes the news that packets get through.

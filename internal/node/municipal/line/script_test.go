@@ -37,6 +37,7 @@ import (
 //	door N dies                   breaks the link to a replica
 //	failover [after=D]            begins the next term, after an outage that long; all voters join again
 //	status                        shows the line
+//	interruptions                 shows those of the first lane
 //	entries                       counts the log
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -107,6 +108,11 @@ func (o *office) obey(name string, c command) {
 		o.Run(0)
 		queue, runs := o.line.Status()
 		o.story.tell("status: %d in line, %d runs under way", queue.Length, runs)
+	case "interruptions":
+		o.Run(0)
+		for _, i := range o.line.Shutting(0).Interruptions {
+			o.story.tell("the seal will list an interruption: %s until %v", i.Cause, i.To.Sub(federationtest.Opens).Round(time.Second))
+		}
 	default:
 		panic("unknown command " + name)
 	}

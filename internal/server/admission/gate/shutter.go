@@ -2,6 +2,7 @@ package gate
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type shutter struct {
 	isShut  bool
 	used    bool // a connection takes over the port's setting, and must then be rid of it
 	proxied bool // a replica's dial has come without its mark, so the port cannot tell own dials
+
+	fronted atomic.Bool // that replica was of the same office
 }
 
 // Linked tells the gate of a connection on which another replica has proved its key. If one of the same
@@ -25,6 +28,9 @@ func (g *Gate) Linked(conn net.Conn, sameOffice bool) {
 	if !lostItsMark(conn) {
 		return
 	}
+	if sameOffice {
+		g.shutter.fronted.Store(true)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.shutter.proxied = true; sameOffice && !g.unable {
@@ -32,6 +38,9 @@ func (g *Gate) Linked(conn net.Conn, sameOffice bool) {
 		g.filtered, g.unable = false, true
 	}
 }
+
+// IsBehindProxy reports whether [Gate.Linked] has found one in front.
+func (g *Gate) IsBehindProxy() bool { return g.shutter.fronted.Load() }
 
 // startBlinking reports whether the shutter can keep to the gate's share.
 func (g *Gate) startBlinking() bool {
