@@ -16,7 +16,7 @@ import (
 	"referendum/internal/lab/rehearsal/scenario"
 )
 
-const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s,joint_percent,alone"
+const header = "scenario,cores,pinned,watch,served_percent,failed,may_fail,served_without_ifma,total_s,joint_percent,alone,waiting_percent"
 
 // A trial is a row of the table: how to rehearse a scenario, and what must come of it.
 type trial struct {
@@ -29,6 +29,7 @@ type trial struct {
 	served          int // the least percentage
 	servedSlow      int // the same on a processor without AVX-512 IFMA
 	joint           int // the least percentage of the ballots that are shuffled jointly
+	waiting         int // the least percentage of the voters whom the waiting room holds back
 	failed, mayFail []string
 	total           int // if not zero, the most seconds from a close to its total
 
@@ -60,7 +61,7 @@ func readTable(path string) ([]trial, error) {
 
 func readTrial(dir string, row []string) (trial, error) {
 	t := trial{name: row[0], file: filepath.Join(dir, row[0]+".json"), pinned: row[2], failed: strings.Fields(row[5]), mayFail: strings.Fields(row[6])}
-	var errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone error
+	var errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone, errWaiting error
 	t.cores, errCores = strconv.Atoi(row[1])
 	t.watch, errWatch = strconv.ParseBool(row[3])
 	t.served, errServed = strconv.Atoi(row[4])
@@ -68,8 +69,9 @@ func readTrial(dir string, row []string) (trial, error) {
 	t.total, errTotal = strconv.Atoi(cmp.Or(row[8], "0"))
 	t.joint, errJoint = strconv.Atoi(cmp.Or(row[9], "0"))
 	t.alone, errAlone = strconv.ParseBool(cmp.Or(row[10], "false"))
+	t.waiting, errWaiting = strconv.Atoi(cmp.Or(row[11], "0"))
 	source, errSource := scenario.Read(t.file)
-	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone, errSource); err != nil {
+	if err := errors.Join(errCores, errWatch, errServed, errSlow, errTotal, errJoint, errAlone, errWaiting, errSource); err != nil {
 		return t, err
 	}
 	if t.cores < 1 {
@@ -123,6 +125,9 @@ func (t trial) judge(r *report.Report, fast bool) (faults []string) {
 	}
 	if share := 100 * r.Ballots.JointShare; share < float64(t.joint) {
 		faults = append(faults, fmt.Sprintf("at least %d%% of the ballots must be shuffled jointly, and %.1f%% were", t.joint, share))
+	}
+	if 100*r.Voters.AwaitedTurn < int64(t.waiting)*r.Voters.Arrived {
+		faults = append(faults, fmt.Sprintf("the waiting room must hold back at least %d%% of the voters, and held %d of %d", t.waiting, r.Voters.AwaitedTurn, r.Voters.Arrived))
 	}
 	if t.total > 0 && r.Total > float64(t.total) {
 		faults = append(faults, fmt.Sprintf("the total must come within %d s, and took %.1f s", t.total, r.Total))

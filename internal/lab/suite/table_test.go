@@ -42,7 +42,7 @@ func TestEachScenarioIsEitherLightOrHeavy(t *testing.T) {
 }
 
 func TestAReportMustBeWhatTheTableSays(t *testing.T) {
-	row := trial{served: 90, joint: 50, failed: []string{"B", "A"}, mayFail: []string{"C"}}
+	row := trial{served: 90, joint: 50, waiting: 10, failed: []string{"B", "A"}, mayFail: []string{"C"}}
 	for name, test := range map[string]struct {
 		change func(*report.Report)
 		faults int
@@ -53,6 +53,7 @@ func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 		"one that goes on":   {func(r *report.Report) { r.FailedOffices = []string{"A"} }, 1},
 		"too few served":     {func(r *report.Report) { r.Voters.Voted-- }, 1},
 		"too many lodged":    {func(r *report.Report) { r.Ballots.JointShare = 0.499 }, 1},
+		"too few waited":     {func(r *report.Report) { r.Voters.AwaitedTurn-- }, 1},
 		"nobody came":        {func(r *report.Report) { r.Voters = report.Voters{} }, 1},
 		"a violation":        {func(r *report.Report) { r.Violations = []string{"lost"} }, 1},
 		"no end":             {func(r *report.Report) { r.Problems = []string{"no total"} }, 1},
@@ -60,7 +61,7 @@ func TestAReportMustBeWhatTheTableSays(t *testing.T) {
 		r := &report.Report{
 			FailedOffices: []string{"A", "B"},
 			Ballots:       report.Ballots{JointShare: 0.5},
-			Voters:        report.Voters{Arrived: 110, Voted: 90, Unserved: map[string]int64{"dropped_out": 10}},
+			Voters:        report.Voters{Arrived: 110, Voted: 90, AwaitedTurn: 11, Unserved: map[string]int64{"dropped_out": 10}},
 		}
 		test.change(r)
 		if faults := row.judge(r, true); len(faults) != test.faults {

@@ -48,6 +48,7 @@ type Story struct {
 	awayAs         string // the cause that they are unserved for, while they are away
 	blamed         bool
 	unanswered     bool
+	awaitedTurn    bool // in the waiting room
 
 	waiting bool    // the last stay is still going on
 	inRun   bool    // the last stay's run is, and they are answering
@@ -84,7 +85,7 @@ type receipt struct {
 func Tell(s *scenario.Scenario, v *history.Voter) *Story {
 	story := &Story{
 		office: v.Office, kind: v.Kind, arrival: v.Arrival, began: v.Began, ended: v.Ended, bytes: v.Bytes, dials: v.Dials,
-		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{}, taken: map[int]float64{},
+		runs: map[RunKey]Run{}, since: v.Arrival, owed: map[int]claim{}, taken: map[int]float64{}, awaitedTurn: v.Uncalled != 0,
 	}
 	story.addClaims(s, v)
 	story.startWaiting(v.Arrival)

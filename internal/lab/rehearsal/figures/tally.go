@@ -15,6 +15,7 @@ const (
 	Lost         Count = "lost"
 	Unanswered   Count = "unanswered"
 	Dropouts     Count = "dropouts"
+	AwaitedTurn  Count = "awaited_turn"
 	TimedOut     Count = "timed_out"
 	Saved        Count = "saved"
 	Lodged       Count = "lodged" // of the saved

@@ -76,6 +76,7 @@ func (t *Tally) addHonest(story *Story, c Circumstances, first *Stay) {
 	}
 	t.Counts[Arrived]++
 	t.countIf(Dropouts, story.vanished)
+	t.countIf(AwaitedTurn, story.awaitedTurn)
 	if !c.TooFew && !c.Pinned {
 		t.Counts[Servable]++
 		t.countIf(KeptOut, !story.voted() && !ChoseToLeave(story.failure()))

@@ -133,6 +133,7 @@ func (r *Report) addVoters(t *figures.Tally, uncounted int64) {
 		Arrived: n[figures.Arrived], Voted: n[figures.Voted], Stranded: n[figures.Stranded], Unserved: t.Unserved,
 		Share: per(n[figures.Voted], n[figures.Arrived]), Uncounted: uncounted, Lost: n[figures.Lost], Unanswered: n[figures.Unanswered],
 		TimedOut: n[figures.TimedOut], Dropouts: n[figures.Dropouts], Refusals: t.Refusals, Simulated: n[figures.Visitors],
+		AwaitedTurn: n[figures.AwaitedTurn],
 	}
 	r.Wait, r.IdealFill, r.Return = timesOf(t.Of(figures.Wait)), timesOf(t.Of(figures.IdealFill)), timesOf(t.Of(figures.Return))
 	r.Service, r.ServiceFaulted = timesOf(t.Of(figures.Service)), timesOf(t.Of(figures.ServiceFaulted))

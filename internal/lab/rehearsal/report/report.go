@@ -87,6 +87,8 @@ type Voters struct {
 	TimedOut   int64            `json:"timed_out"`
 	Dropouts   int64            `json:"dropouts"`
 	Refusals   map[string]int64 `json:"refusals"`
+	// AwaitedTurn counts those whom the waiting room held back.
+	AwaitedTurn int64 `json:"awaited_turn"`
 	// Simulated counts everyone: the hostile, the ineligible and the late too.
 	Simulated int64 `json:"simulated"`
 }
