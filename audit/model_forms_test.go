@@ -38,6 +38,7 @@ func (s story) wantEveryForm(t *testing.T, v paperVote, archive string) {
 		for question := range s.forYes {
 			r := must.Get(reader.Read(t.Context(), question, top, results.Full))
 			s.wantTables(want, question, r)
+			want("the ground of the district alone", must.Get(reader.Read(t.Context(), question, top, results.Alone)).Outcome.Ground, s.certified(question))
 			path := "/" + r.Referendum.ID + "/TOP"
 			forms := map[string]string{"the text": written(results.WriteText, r), "the NIST report": written(results.WriteNIST, r), "the page": page(site, path)}
 			if s.certified(question) != record.WasWithdrawn {

@@ -53,7 +53,7 @@ func TestABrowserBacksOffOnceEveryReplicaHasFailed(t *testing.T) {
 	for dial := range 24 {
 		link++
 		wait := waitIn(s.Closed(now, link, voter.ErrNoReason))
-		if round := (timing.Office{}).Pause(now); dial > 1 && wait < round*2/3/2 || wait > round {
+		if round := (timing.Office{}).Pause(now); dial > 0 && wait < round/3 || wait > round*2/3 {
 			t.Fatalf("after single dial %d it waits %v", dial, wait)
 		}
 		now += wait

@@ -49,11 +49,18 @@ type admitCmd struct {
 	Letter     string `arg:"" help:"The id on the letter of the reserve that the resident gets."`
 	ID         string `required:"" help:"The resident's id in the register."`
 	Name       string `required:"" help:"The resident's name. Neither is published."`
-	Moved      string `xor:"origin" required:"" placeholder:"DEPARTURE" help:"What cancel --cause moved printed at the office that the resident has left."`
-	New        bool   `xor:"origin" required:"" help:"The resident is on no office's roll."`
+	Moved      string `xor:"origin" placeholder:"DEPARTURE" help:"What cancel --cause moved printed at the office that the resident has left."`
+	New        bool   `xor:"origin" help:"In place of --moved: the resident is on no office's roll."`
 	NeverMoved bool   `help:"With --new: no other office has admitted this resident, whom a correction of release 0.10.0 has left out."`
 	deskFlags
 	signing
+}
+
+func (c *admitCmd) Validate() error {
+	if c.Moved == "" && !c.New {
+		return errors.New("give either --moved or --new")
+	}
+	return nil
 }
 
 func (c *admitCmd) Run(ctx context.Context) error {

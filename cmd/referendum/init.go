@@ -29,8 +29,8 @@ func (a *announced) read() (*federation.Manifest, error) {
 type initCmd struct {
 	Dir string `arg:"" help:"A new or empty directory: for all of the office's replicas with --keys, or for one with --secrets."`
 	announced
-	Keys    string   `required:"" xor:"whose" placeholder:"DIR" help:"The directory that office or secrets renew made for this vote. Checks the office's entry, and makes each replica's directory."`
-	Secrets string   `required:"" xor:"whose" placeholder:"FILE" help:"One replica's .secrets file."`
+	Keys    string   `xor:"whose" placeholder:"DIR" help:"The directory that office or secrets renew made for this vote. Checks the office's entry, and makes each replica's directory."`
+	Secrets string   `xor:"whose" placeholder:"FILE" help:"In place of --keys: one replica's .secrets file."`
 	Roll    []string `placeholder:"FILE" sep:"none" help:"The office's roll, if it takes votes. Repeat it for each place that the office counts."`
 	// Replace makes a disk that claims no history, and skips the records of what has served, which a new machine
 	// lacks. It is off so that those are consulted for a new vote. See journal/recovery.md.
@@ -42,6 +42,13 @@ type initCmd struct {
 	// Unrelated takes a manifest that does not name the office's last vote. It is off because a correction that
 	// passes for a first vote keeps no cancellation. See journal/lineage.md.
 	Unrelated bool `help:"This office's last vote was that of another federation, so the manifest need not follow or correct it."`
+}
+
+func (c *initCmd) Validate() error {
+	if c.Keys == "" && c.Secrets == "" {
+		return errors.New("give either --keys or --secrets")
+	}
+	return nil
 }
 
 func (c *initCmd) Run(ctx context.Context) (err error) {

@@ -22,6 +22,7 @@ var plantedBugs = []struct{ name, file, old, new, test string }{
 	{"a recovery that misses a peer keeps the term", "recovery.go", "state.Term++", "", "TestNoteThatComesBefore"},
 	{"ready before a new leader", "recovery.go", "r.sureFrom = state.Term", "", "TestNoteThatComesBeforeAnElectionStopsIt"},
 	{"ready before its log is applied", "raft.go", " && r.isCrossChecked()", "", "TestNoReplicaIsReady"},
+	{"a restarted replica overlooks the end of its own log", "recovery.go", "r.readyGoal = rec.goal", "", "TestOneOldDiskEndsTheWaitBesideAnEmptyKeeper"},
 	{"a note's signature is not checked", "panel.go", "CheckRemembered(n); err != nil", "CheckRemembered(n); err != nil && false", "TestKeeperCannotInvent"},
 	{"a restarted keeper is not told again", "pace.go", "r.remindKeepers()", "", "TestReplacedKeepersLearn"},
 	{"a replica waits for a source that has died", "copy.go", "silence > backOff(", "false && silence > backOff(", "TestSourceDiesDuringTheCopy"},

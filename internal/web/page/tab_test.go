@@ -235,7 +235,7 @@ const countPads = `caches.open("pads").then((cache) => cache.keys()).then((pads)
 func (p *tab) keepsNothing() {
 	p.t.Helper()
 	p.until(`[...Object.entries(sessionStorage), ...Object.entries(localStorage)].every(([name, note]) => name == "language" ||
-		name.startsWith("check ") && document.body.innerText.includes(note) || name.startsWith("cast ") && JSON.parse(note).outcome)`)
+		name.startsWith("check ") && !(name in localStorage) && document.body.innerText.includes(note) || name.startsWith("cast ") && JSON.parse(note).outcome)`)
 	p.run("window.pads = undefined")
 	p.await("rid of every pad", func() bool {
 		p.run(countPads)
