@@ -54,3 +54,17 @@ func sectionOf(command *kong.Node) string {
 	}
 	return section + "\n" + manual.Row("Argument", "Meaning") + manual.Row("---", "---") + rows.String()
 }
+
+// The usage line lists every required option, so it would show two alternatives as both needed.
+func TestNoAlternativeIsShownAsRequired(t *testing.T) {
+	for _, command := range newParser(t.Context()).Model.Leaves(true) {
+		for _, flag := range command.Flags {
+			if flag.Required && len(flag.Xor) > 0 {
+				t.Errorf("%s shows --%s as needed", command.Path(), flag.Name)
+			}
+		}
+	}
+	v := &vote{shell: newShell(t)}
+	v.expectFailure("referendum init dir --fingerprint 0", "either --keys or --secrets")
+	v.expectFailure("referendum admit reserve-1 --id 1 --name Ann --office A --key chair.key", "either --moved or --new")
+}
