@@ -4,7 +4,7 @@ Each entry has one design decision: the problem, the options with their numbers,
 
 Models wrote the code and this journal, and did every review and trial that it reports. Where an entry speaks of *the design* or *the prototype*, it means a plan or a trial program that came before the code, and is not in this repository.
 
-[bugs/](bugs/README.md) has an entry for each bug. [limits](limits.md) argues those that cannot be mended, [collusion](collusion.md) those that take several liars or a thief, and [promises](promises.md) lists every test that was replaced, and [earlier-checks](earlier-checks.md) the promises whose words changed up to 0.10.0.
+[bugs/](bugs/README.md) has an entry for each bug. [limits](limits.md) argues those that cannot be mended, [collusion](collusion.md) those that take several liars or a thief, and [promises](promises.md) lists every test that was replaced, [contradictions](contradictions.md) how those between the documents were settled, and [earlier-checks](earlier-checks.md) the promises whose words changed up to 0.10.0.
 
 ## The protocol
 

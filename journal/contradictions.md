@@ -33,6 +33,7 @@ Each of these limits was already stated elsewhere. The short statement now names
 | The two statements | What happened |
 | --- | --- |
 | No single ballot is decrypted, yet an office could have a false sum decrypted | A holder now audits the log first. The README and promise 5 name the case of kept codes |
+| An office's clocks may all be set wrong, and no promise breaks | A town that starts with slow clocks [now waits](bugs/slow-clocks-and-few-keepers.md) and counts no latecomer. That wait is what the fix costs, and the guarantees name it |
 | Promise 1 said four keepers of six, yet two could be enough | It is three at least, in the promise and in the rule |
 | Promise 2 named "the same two" bugs | It names its own |
 | A voter checks her choice by her receipts, yet they show none | The guide and the guarantees speak of the check code |

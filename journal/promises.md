@@ -180,27 +180,27 @@ Neither checker compares the held ballots of a letter once it knows of a reinsta
 | `replica.TestKeepersThatDieOneAfterAnotherStopNothingUntilTwoAreLeft`, `TestHalfOfFourKeepersThatAreLeftOfSixNeedsTheParentOrAnOrder`, `TestOfficeGoesOnWithHalfOfFourKeepersAsAFollowerRestarts` | They demanded service with two of six keepers, or with the lesser half of four | `…UntilThreeAreLeft`, `…NeedsOrders` and `TestOfficeWaitsWithHalfOfFourKeepersThatLacksTheParent` | Yes, by reading: as strict for the new rule |
 | Four cases of `replica.TestLyingLeaderForksNothing`, `TestLyingFollowerCannotFeignAFork`, and three tests in `keeping/log_test.go` | They demanded that an entry or a mandate count without weighty reports | The same lies, after an entry that the parent and one more keeper have held. The reports now hide seven planted bugs from whole offices, so unit tests of `keeping` catch those. The one for a waived keeper that is back went with its rule | Yes, by reading: as strict for the new rule |
 | `replica.TestWaiverLapsesOnceItsKeepersAreBack`, `TestOneOrderGoesOnWithoutThreeKeepersThatDieTogether` | They relied on a waiver for keepers that no order names | `TestWaiverHoldsForNoLaterEntry`, and `…IfTheParentIsLeft` | Yes, by reading: as strict for the new rule |
-| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Yes: **weaker**. That readiness protected receipts. The test [is now as in 0.11.0 again](bugs/follower-without-uplink-cost-the-spare.md), which is not yet checked |
+| `replica.TestOfficeWithOneKeeperRestartsWhileAReplicaHasNoUplink` | It demanded that a restarted replica be ready although it reaches no keeper, which is [the bug](bugs/liar-hid-entries-from-a-restored-replica.md) | The same service within the same time. That replica must apply every entry, say why it waits, and be ready once its line is back | Yes: **weaker**. That readiness protected receipts. The test [is now as in 0.11.0 again](bugs/follower-without-uplink-cost-the-spare.md). A third model found its text the same as that release's |
 | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt` | It signed its old proofs with this release's votes, [as a liar would](bugs/liar-wrote-a-mandate-of-an-earlier-release.md) | The same cases with votes of 0.11.0, and each refused with one later vote | Yes, by reading: as strict for the new rule |
 | About 20 tests of `replica`, four of `simulation`, and the scenario *long-line-failover* | Their set-up went down to one keeper by silence, had one order excuse several keepers, or gave a plain order after a known loss | The same demands, with the orders that the set-up now takes. `TestLostWaiverStallsNoOrder` drops waivers for one heartbeat, since a longer loss makes the leader hand over | Yes: justified. `leaveOutAll` checks the error of the last order only. Waivers are now dropped for the whole order |
 | The three tests of a liar under manifest 5, and `TestPeerThatInventsATermAtTheUpgradeEndsNoElections` | They demanded reports that [the logs of 0.11.0 lack](bugs/old-waivers-were-called-lies.md) | `keeping.TestProofWithoutReportsIsBelievedOnlyWhereAnEarlierReleaseStoredIt`. That promise is withdrawn for manifest 5, and was never released | Yes, by reading: as strict for the new rule |
 | `clock.TestDecide`, the case "a start at which all keepers are fast" | With three keepers it demanded that an office go by its own clocks against all of them, which is [how slow clocks let latecomers vote](bugs/slow-clocks-at-a-start.md) | The same demand with two keepers, with three of six, and with all six after a pause or while the office runs | Another model found the replacement justified. It noted that the promise "keepers never take the time forward" is now weaker, and found [two faults](bugs/slow-clocks-at-a-start.md) that this test cannot see |
 | `TestATownThatLiesAboutItsCloseLetsNoCountOut` | Its liars' report had no signature, and would now be ignored | They sign it | Another model found it as strict |
-| `web.TestARecordHasAllThatIsToBeCertified` | It demanded a zero under "Could not count", which [reads as a bound](bugs/outage-shows-only-at-its-town.md) | The same row with a dash | Not yet |
-| `monitor.TestItNamesATownThatHasFallenSilentBeforeTheDeadline` | It expected 50 more voters in a town where all 100 had voted | The same cases in a town of 10,000, and one in which few are left | Not yet |
-| `record.TestACertificateOfAnEarlierReleaseStandsUntilTheNext`, two tests of `vault`, the ends of CSV rows in the results' tests, and the second verifier's fixtures | They knew no certificate of version 4, no new columns and no named towns. Those of `vault` returned 35 paper voters of a town that had none | The same demands on the new forms, and with those 35 on the roll | Not yet |
-| `voter.TestABrowserBacksOffOnceEveryReplicaHasFailed` | It demanded three dials in every round of a long search, which is [the bug](bugs/waiting-voters-never-got-quieter.md) | The same demand for the first 5 s. Then 24 single dials, each followed by at least a third and at most all of a round's pause | Not yet |
-| `voter.TestAThriftyVoterSendsUnderHalfOfThePackets` | It compared with a voter near the close, who now sends 133 packets in place of 146. Its own voter sends 71, as before | `TestAVoterSendsFewerPacketsWhileHerOfficeCannotClose` has the old limit as a number, 73, and limits the other voter to 146 | Not yet |
-| `simulation.TestAFollowerSyncsAReceiptBeforeItCompletesIt` | Its fault struck the first lodgements, before any run. The run that it demanded came only after the fault, because all voters were back within 2 s | Two cases: the same fault without the demand for a run, and the fault at a run's receipt, with that demand | Not yet |
-| `simulation.TestSlowVotersCannotPutOffTheHardStop` | It demanded that with some seed the slow voters sleep through the 4 s in which the office is back | The same twelve cases, and four in which the office is back 2 s before the hard stop, so that they are too late | Not yet |
-| The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Not yet |
-| `simulation.TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` | A leader dates a stall by its last turn, and the test needed one by chance in the 50 ms after the closing time. It failed with seven seeds of eight | The same test, seed and limits, with that turn made. It passes with all eight | Not yet |
-| `TestTheListOfQuestionsTellsOfAHeldBallot` | After a close below the floor it demanded the words "a ballot that is held", which is [the bug](bugs/dropped-ballot-was-listed-as-held.md) | Those words before the close. After it, that the ballot is not counted, and the advice on paper | Not yet |
-| `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` | In its forged case the withdrawn village's return did not say that it was withdrawn, and no certificate is made beside such a return any more | That return says so. The demand is the same | Not yet |
+| `web.TestARecordHasAllThatIsToBeCertified` | It demanded a zero under "Could not count", which [reads as a bound](bugs/outage-shows-only-at-its-town.md) | The same row with a dash | Yes, by reading: as strict. The dash is demanded as exactly as the zero was |
+| `monitor.TestItNamesATownThatHasFallenSilentBeforeTheDeadline` | It expected 50 more voters in a town where all 100 had voted | The same cases in a town of 10,000, and one in which few are left | Yes: stricter. The old form fails only in the case that wanted voters of a town which had none left |
+| `record.TestACertificateOfAnEarlierReleaseStandsUntilTheNext`, two tests of `vault`, the ends of CSV rows in the results' tests, and the second verifier's fixtures | They knew no certificate of version 4, no new columns and no named towns. Those of `vault` returned 35 paper voters of a town that had none | The same demands on the new forms, and with those 35 on the roll | Yes, by reading: as strict. The second verifier still runs its fixtures of manifest 6 too |
+| `voter.TestABrowserBacksOffOnceEveryReplicaHasFailed` | It demanded three dials in every round of a long search, which is [the bug](bugs/waiting-voters-never-got-quieter.md) | The same demand for the first 5 s. Then 24 single dials, each followed by at least a third and at most all of a round's pause | Yes: rightly replaced, but **looser**. It excused two dials from the least pause, and let each take that of a whole round. It now excuses only the one that ends the last round, and allows two thirds |
+| `voter.TestAThriftyVoterSendsUnderHalfOfThePackets` | It compared with a voter near the close, who now sends 133 packets in place of 146. Its own voter sends 71, as before | `TestAVoterSendsFewerPacketsWhileHerOfficeCannotClose` has the old limit as a number, 73, and limits the other voter to 146 | Yes: justified. The old form fails with 71 packets against 136, only because the other voter got quieter. It had no limit for either by itself |
+| `simulation.TestAFollowerSyncsAReceiptBeforeItCompletesIt` | Its fault struck the first lodgements, before any run. The run that it demanded came only after the fault, because all voters were back within 2 s | Two cases: the same fault without the demand for a run, and the fault at a run's receipt, with that demand | Yes: stricter. The old form fails only for want of a run, and the new one strikes both kinds of receipt |
+| `simulation.TestSlowVotersCannotPutOffTheHardStop` | It demanded that with some seed the slow voters sleep through the 4 s in which the office is back | The same twelve cases, and four in which the office is back 2 s before the hard stop, so that they are too late | Yes: as strict. The old form fails only because no seed reaches the late case. Every demand on the office is kept, for four more seeds |
+| The marked `simulation.TestStragglersAtABusyOfficeAddNoSecondWayBack` | Whether its one outage showed the bug turned on the voters' random pauses | The same outage, and three that end later | Yes: stricter |
+| `simulation.TestAStallBehindShutDoorsIsMadeUpOnlyToThoseWhoWereServed` | A leader dates a stall by its last turn, and the test needed one by chance in the 50 ms after the closing time. It failed with seven seeds of eight | The same test, seed and limits, with that turn made. It passes with all eight | Yes: justified. Without that turn the office closes up to 20 s later and loses nobody, since it cannot know that the stall began behind shut doors |
+| `TestTheListOfQuestionsTellsOfAHeldBallot` | After a close below the floor it demanded the words "a ballot that is held", which is [the bug](bugs/dropped-ballot-was-listed-as-held.md) | Those words before the close. After it, that the ballot is not counted, and the advice on paper | Yes, by reading: stricter. It now runs only with the long tests, as in CI |
+| `TestTheAuditOfPaperExcusesOnlyTheWithdrawnTown` | In its forged case the withdrawn village's return did not say that it was withdrawn, and no certificate is made beside such a return any more | That return says so. The demand is the same | Yes: as strict. The old form cannot make its forged case any more |
 
 ### The check of the tests that the keepers' new rule replaced
 
-A model that had not written the rule compared these with their old forms. A third mended them, and nobody has checked its changes yet.
+A model that had not written the rule compared these with their old forms. A third mended them. A fourth found the 15 s and the lost waivers of the first and the third as in 0.11.0, and did not check the other changes.
 
 | Test | What the check found | Now |
 | --- | --- | --- |
@@ -232,14 +232,14 @@ A model that had not written the pace found both. It also read three of the repl
 | The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | It named a close that was 30 s late and marked | The test is unchanged, and still fails. Its mark names a clean close that is 18 s late | Yes: justified |
 | `TestStormAtTheDesk` | It demands a late card in 13 storms, of which only a fifth have one, so it [failed by chance](packets-of-a-voter.md#joins) | The same demand, over all of the seeds from 1 to 40 in place of every third. That is three times the storms, and easier for that one demand | Yes: more storms, and only the demand for a late card is easier |
 | Every rehearsal that kills a whole office for good, such as `checks/declare` | It [waited for proofs from an office with no running replica](bugs/rehearsal-asked-a-dead-town-for-proofs.md), if that office had sealed first | The same proofs and audit, after that office has been started again. No scenario changed | Yes: as strict |
-| The rehearsal's verdict that a run is void | It [took a page's wait for a silent office for the generator's lag](bugs/rehearsal-took-an-outage-for-its-own-lag.md) | The same lag and share, without that wait. Each scenario's floor still holds the voters who were not served | Not yet |
-| The oracle of the random closes | It read the notices from the first replica only. In seed 399 that one has restarted without an uplink, and now rightly waits for its keepers | The same notices, from the first replica that is ready. It fails if none is | Not yet |
+| The rehearsal's verdict that a run is void | It [took a page's wait for a silent office for the generator's lag](bugs/rehearsal-took-an-outage-for-its-own-lag.md) | The same lag and share, without that wait. Each scenario's floor still holds the voters who were not served | Yes, by reading: stricter on the system, since a void run excuses it. A stalled generator could hide inside that wait, and the run would then fail in place of being void |
+| The oracle of the random closes | It read the notices from the first replica only. In seed 399 that one has restarted without an uplink, and now rightly waits for its keepers | The same notices, from the first replica that is ready. It fails if none is | Yes, by reading: as strict. It still reads one replica, and passes over no error but that of not being ready |
 | `TestAFloodStopsTheCallingForAThirdOfTheTimeAtMost` | It demanded that a leader pause altogether for strained doors, and for a third of the time at most. A leader now calls a few in place of nobody | `TestAFloodSlowsTheCallingAndNeverStopsIt` has the same ticks. It allows no pause at all, and at most a batch a second while doors are strained | Yes: justified, but it bounds an internal average |
 | `TestNewcomersToAnOfficeWithoutALeaderSeeItsLastSheet`, which was new | It had the billboard show a sheet for its whole life, which [held newcomers at an idle town](calling.md) | The reverse, as `TestASheetThatNobodyRenewsSoonHoldsNoNewcomer` | Yes: rightly reversed |
 | `TestRandomCloseWithDefaultTimes` | The default patience changed | Both patiences. CI still gives it 16 seeds. Of 500, eight close 9 to 41 s late, all with forty liars | Yes: stricter |
 | `TestACrowdIsKeptOutUntil…`, which is new | Its first form held a door's start to a rule that [kept voters out of an idle town](full-links.md) | That some dials are dropped, where it was nine in ten. A unit test has the exact rate | Yes: **loosened** |
-| `TestLostGoodbyesHoldUpNoVillage` | Its mark was taken out for a fix that [lost voters](bugs/ring-ended-a-true-doubt.md) | It has the mark of 0.11.0 again | Not yet |
-| The planted bugs *a vote before catching up* and *ready before its log is applied* | A second rule now catches what each took out | Each takes out both rules. No test shows the loss of `readyGoal` alone | Not yet |
+| `TestLostGoodbyesHoldUpNoVillage` | Its mark was taken out for a fix that [lost voters](bugs/ring-ended-a-true-doubt.md) | It has the mark of 0.11.0 again | Yes: its text is that of 0.11.0 |
+| The planted bugs *a vote before catching up* and *ready before its log is applied* | A second rule now catches what each took out | Each takes out both rules. No test shows the loss of `readyGoal` alone | Yes: **looser** for `readyGoal`. `TestOneOldDiskEndsTheWaitBesideAnEmptyKeeper` does catch that loss, which is now a planted bug of its own. The first bug shows only the loss of all its guards together |
 
 ### Tests that were replaced during the work on wrong results
 
@@ -257,9 +257,9 @@ A model that had not written the pace found both. It also read three of the repl
 
 | Test | Why it had to change | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| The simulator's `checkShare`, and the `forger` of `liar_closing_test.go` | A forged closing without a true log gets no share any more, so the tests of second and early sums would have passed with those rules broken | A holder that so much as begins to audit a second or an early closing fails them | Not yet |
-| `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Not yet |
-| `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Not yet |
+| The simulator's `checkShare`, and the `forger` of `liar_closing_test.go` | A forged closing without a true log gets no share any more, so the tests of second and early sums would have passed with those rules broken | A holder that so much as begins to audit a second or an early closing fails them | Yes, by reading: stricter. Every share still counts, and an audit does too |
+| `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Yes, by reading: the same demand |
+| `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Yes, by reading: as strict. Their helper fails if the audit does, so no refusal can pass for that of a second sum |
 
 ### Tests that were replaced during the last work on the close
 
@@ -280,25 +280,25 @@ A model that had not written the pace found both. It also read three of the repl
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `setup`'s two tests of the waiting room, and `TestNoLetterNamesAnotherPageThanTheManifest` | They had a voting page without a second one, which is [now refused](bugs/only-a-note-kept-secrets-apart.md) | The same, with a second page | Not yet |
-| `TestManifestFormatIsStable`, `TestFaultyEntriesAreRefused` | Manifest 7 has waivers and operators, and an entry has version 4 | The new fingerprint, and a refusal of version 5 | Not yet |
-| `TestNoMovePutsATownWithItsHoldersOperator` | It was marked | That only a named operator who runs no counterpart passes | Not yet |
-| Tests that give a whole row of the results' CSV | It has the column `losses` | The same, with that column | Not yet |
-| `audit.TestTheAuditOfPaperAndTheResultsFollowAPlainModel` | It had no groups or extensions, and read one form | Its 37 stories as before, 37 more, and every form | Not yet |
+| `setup`'s two tests of the waiting room, and `TestNoLetterNamesAnotherPageThanTheManifest` | They had a voting page without a second one, which is [now refused](bugs/only-a-note-kept-secrets-apart.md) | The same, with a second page | Yes, by reading: stricter, since the last also demands the refusal |
+| `TestManifestFormatIsStable`, `TestFaultyEntriesAreRefused` | Manifest 7 has waivers and operators, and an entry has version 4 | The new fingerprint, and a refusal of version 5 | Yes, by reading: as strict |
+| `TestNoMovePutsATownWithItsHoldersOperator` | It was marked | That only a named operator who runs no counterpart passes | Yes, by reading: stricter. The old case is its first |
+| Tests that give a whole row of the results' CSV | It has the column `losses` | The same, with that column | Yes, by reading: as strict |
+| `audit.TestTheAuditOfPaperAndTheResultsFollowAPlainModel` | It had no groups or extensions, and read one form | Its 37 stories as before, 37 more, and every form | Yes: stricter, and the old stories are drawn as before. It had stopped reading the district alone, which it now does again |
 
 ### Tests that changed when a town could seal after an accepted loss
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `TestTownThatHasLostARecordedBatchGivesNoMoreReceipts` | It demanded that such a town stop for good, which was [the bug](bugs/accepted-loss-stopped-the-seal.md) | The same under manifest 6, where that still holds. Under 7 the town must seal, and keep each later receipt | Not yet |
-| `TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain` | It was marked | It is the first case of `TestATownThatHasLostEntriesSealsAllThatItCanMix`, which also audits the seal and checks the receipts | Not yet |
-| The mark of `TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost` | It named an accepted loss, and the test gives no order | The test is unchanged, and still fails. Its mark is *unnoticed-loss-stops-the-seal* | Not yet |
-| The planted bug *a close that lists only whom its leader names* | Its line has moved to `pool.go` | The same | Not yet |
+| `TestTownThatHasLostARecordedBatchGivesNoMoreReceipts` | It demanded that such a town stop for good, which was [the bug](bugs/accepted-loss-stopped-the-seal.md) | The same under manifest 6, where that still holds. Under 7 the town must seal, and keep each later receipt | Yes, by reading: as strict under manifest 6 |
+| `TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain` | It was marked | It is the first case of `TestATownThatHasLostEntriesSealsAllThatItCanMix`, which also audits the seal and checks the receipts | Yes, by reading: stricter, with the same numbers |
+| The mark of `TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost` | It named an accepted loss, and the test gives no order | The test is unchanged, and still fails. Its mark is *unnoticed-loss-stops-the-seal* | Yes: only the name changed |
+| The planted bug *a close that lists only whom its leader names* | Its line has moved to `pool.go` | The same | Yes, by reading: the same fault |
 ### Tests that changed with what the pages say
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `page.TestBrowser`, "a second device" | It demanded that a reload loses the check code, and that the alarm comes unasked | That Finish loses it and a reload does not, and that the alarm comes on the voter's word | Not yet |
-| `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Not yet |
-| `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Not yet |
-| `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Not yet |
+| `page.TestBrowser`, "a second device" | It demanded that a reload loses the check code, and that the alarm comes unasked | That Finish loses it and a reload does not, and that the alarm comes on the voter's word | Yes, by reading: it follows the page, which keeps a check code until Finish. It still demands that no choice is shown, and the same alarm |
+| `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Yes, by reading: it only waits longer before the withdrawal |
+| `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Yes: **looser** than the page needs. It also allowed the code in the browser's lasting storage, and now allows it only in the tab's |
+| `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Yes, by reading: stricter |
