@@ -92,6 +92,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Relays that turned slow and then died held a town to one run at a time](dead-relays-throttle-the-town.md)
 - [A dead replica made a slow voter miss the final batch](dead-replica-before-the-final-batch.md)
 - [At a deadline a whole line lodged, and the total waited for its mixes](deadline-lodges-the-line.md)
+- [A leader counted on a follower that could not hear it](deaf-follower-passed-for-present.md)
 - [A decisive small count can show a former guest's](decisive-count-shows-a-neighbour.md)
 - [A dropout's delay outlasted last call](delay-outlasts-last-call.md)
 - [A succession in another vote barred the replacement of a host](deploy-refused-a-replacement.md)
@@ -213,6 +214,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Where all machines were short, the lead moved from one to the next](lead-bounces-between-full-machines.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
+- [A leader left out keepers that only it could not reach](leader-left-out-running-keepers.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader that could open no new connection stalled its town](leader-that-cannot-dial.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)

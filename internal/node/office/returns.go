@@ -64,7 +64,7 @@ func (n *Node) File(f record.Filing) (done bool, _ error) {
 
 // PaperTotal implements public.Source.
 func (n *Node) PaperTotal(referendum int) (*record.PaperTotal, []record.Filing, error) {
-	if n.replica.Retired() { // it has its seals, but its disk may be a backup that lacks what came after them
+	if n.replica.Wanted(); n.replica.Retired() { // it has its seals, but its disk may be a backup that lacks what came after them
 		return nil, nil, api.ErrNotReady
 	}
 	return n.PaperSoFar(referendum)

@@ -88,3 +88,26 @@ func TestAReplicaThatNobodyReachesMovesNoLead(t *testing.T) {
 		}
 	}
 }
+
+// The leader reaches enough keepers for an entry that all replicas sign, and too few for one that a follower lacks.
+func TestLeaderThatHearsADeafFollowerGoesByTheStrictRule(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.Cut(g.machines[0], g.machines[2])
+	g.cutBothWays(0, g.keepers[:4])
+	g.Run(3 * time.Second)
+	g.keepBusy(10 * time.Second)
+	g.commit("a")
+}
+
+func TestLeaderLeavesOutNoKeeperThatAFollowerReaches(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.settle()
+	g.cutBothWays(0, []*world.Machine{g.keepers[0], g.keepers[3]})
+	for follower := 1; follower <= 2; follower++ {
+		g.cutBothWays(follower, []*world.Machine{g.keepers[1], g.keepers[4]})
+	}
+	g.keepBusy(10 * time.Second)
+	g.machines[0].Kill()
+	g.commit("a")
+}

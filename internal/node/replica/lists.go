@@ -13,14 +13,9 @@ func (r *Replica) settleLists() {
 	if !lastHasCounted || r.needsNoList() {
 		return
 	}
-	next, step := r.panel.members.NextList(r.log.lists, keeping.Attendance{
-		Answered:         r.panel.those(r.holdsClaim),
-		Current:          r.panel.those(r.isUpToDate),
-		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutKeeper))),
-		PresentForOffice: r.panel.those(r.keepsItsOfficeListed),
-		Ordered:          r.orders.offices,
-		DoubtsLists:      r.panel.doubtsLists,
-	})
+	seen := r.attendance()
+	seen.Present |= r.panel.those(r.mayBeReached)
+	next, step := r.panel.members.NextList(r.log.lists, seen)
 	if step == keeping.KeepList {
 		return
 	}
@@ -32,6 +27,17 @@ func (r *Replica) settleLists() {
 	if err := r.node.Propose(next.Entry(r.certified.Certificate)); err == nil {
 		r.handleReady()
 		r.writeLog()
+	}
+}
+
+func (r *Replica) attendance() keeping.Attendance {
+	return keeping.Attendance{
+		Answered:         r.panel.those(r.holdsClaim),
+		Current:          r.panel.those(r.isUpToDate),
+		Present:          r.panel.those(r.answersWithin(r.patience(timing.LeaveOutKeeper))),
+		PresentForOffice: r.panel.those(r.keepsItsOfficeListed),
+		Ordered:          r.orders.offices,
+		DoubtsLists:      r.panel.doubtsLists,
 	}
 }
 

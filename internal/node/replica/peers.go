@@ -34,6 +34,8 @@ const (
 	kindPolled   = 12 // it has, or it never came
 	kindSyncing  = 13 // only a header: the sender has no leader, and its vote may be waiting for its disk
 	kindWaiver   = 14
+	kindSounding = 15 // does the follower reach these keepers?
+	kindSounded  = 16 // it does
 )
 
 // lately is how long a peer's last message counts as a sign of life, and as a
@@ -222,6 +224,8 @@ func (r *Replica) receive(from int, in *wire.Reader) error {
 	case kindBeat:
 		r.receiveBeat(from)
 		return in.Done()
+	case kindSounding, kindSounded:
+		return r.receiveSounding(from, kind, in)
 	case kindWaiver:
 		return r.receiveWaiver(in)
 	case kindHandover:
@@ -283,7 +287,7 @@ func (r *Replica) heardWithin(peer int, d time.Duration) bool {
 // missesPeer reports whether a leader's follower is missing, or may soon be.
 func (r *Replica) missesPeer() bool {
 	for i := range r.peers {
-		if r.isPeer(i) && !r.heardWithin(i, timing.PeerDoubt) {
+		if r.isPeer(i) && (!r.heardWithin(i, timing.PeerDoubt) || r.isDeaf(i)) {
 			return true
 		}
 	}

@@ -39,6 +39,11 @@ func (r *Replica) heardBy(replica int) smallset.Set {
 	return r.peers[replica].hears
 }
 
+// isDeaf reports whether a leader hears a peer that does not hear it. That one takes no entries, and is as good as missing.
+func (r *Replica) isDeaf(peer int) bool {
+	return r.election.role.state == raft.StateLeader && !r.peers[peer].hears.Has(r.id.Replica)
+}
+
 // noteStranded looks at a peer's message for a sign that the peer is stranded, or this replica itself.
 func (r *Replica) noteStranded(from int) {
 	h, now, leader := &r.handover, r.host.Now(), r.election.role.leader

@@ -51,11 +51,16 @@ func (w *World) Majority(office []*Machine) []*Machine {
 // Core returns the majority of an office that stays in touch.
 func (r *Routes) Core(office int) []*Machine { return r.cores[office] }
 
-// Strike breaks some routes of one replica that is outside its office's core.
+// Strike breaks some routes of one replica that is outside its office's core. Now and then that one dies instead.
 func (r *Routes) Strike() {
 	w := r.world
 	office := w.Rand.IntN(len(r.offices))
 	m := Pick(w, slices.DeleteFunc(slices.Clone(r.offices[office]), func(m *Machine) bool { return slices.Contains(r.cores[office], m) }))
+	if w.Chance(0.1) {
+		Pick(w, []func(){m.Kill, m.CutPower})()
+		r.mends = append(r.mends, m.Start)
+		return
+	}
 	var ends []*Machine
 	switch w.Rand.IntN(5) {
 	case 0:
@@ -87,7 +92,7 @@ func (r *Routes) Strike() {
 	}
 }
 
-// Mend mends all that has been broken.
+// Mend mends all that has been broken, and starts the dead.
 func (r *Routes) Mend() {
 	for _, mend := range r.mends {
 		mend()
