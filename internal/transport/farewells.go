@@ -18,7 +18,8 @@ type Farewells struct {
 	since time.Time // its clock counts from then
 	kept  host.Farewells[parted]
 	// sources has the addresses of the last that were kept, however long ago, oldest first. One that is there twice may be a proxy's, and
-	// that would answer in place of its voters, whatever had become of them. So such a connection is not rung.
+	// that would answer in place of its voters, whatever had become of them. So its answer counts for nothing. But it may
+	// as well be a mobile carrier's, so its silence counts like any other.
 	sources []string
 }
 
@@ -26,6 +27,7 @@ type Farewells struct {
 type parted struct {
 	halfClosed
 	source string
+	shared bool // when it was rung
 }
 
 func (f *Farewells) isShared(source string) bool {
@@ -60,7 +62,7 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	if ok {
 		source := sourceOf(conn.RemoteAddr())
 		f.sources = append(f.sources[max(len(f.sources)+1-host.MaxFarewells, 0):], source)
-		f.kept.Keep(parted{socket, source}, time.Since(f.since))
+		f.kept.Keep(parted{halfClosed: socket, source: source}, time.Since(f.since))
 		closeAll(f.kept.Shed(time.Since(f.since)))
 		time.AfterFunc(timing.MostFarewell, func() {
 			f.mu.Lock()
@@ -78,12 +80,12 @@ func closeAll(sockets []parted) {
 }
 
 // RingBack implements [host.Host.RingBack].
-func (f *Farewells) RingBack() (rung int, answered func() int) {
+func (f *Farewells) RingBack() (count func() (rung, answered int)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var waiting []parted
 	for _, socket := range f.kept.Take() {
-		if !f.isShared(socket.source) && socket.finish() {
+		if socket.shared = f.isShared(socket.source); socket.finish() {
 			waiting = append(waiting, socket)
 		} else {
 			socket.close()
@@ -95,20 +97,22 @@ func (f *Farewells) RingBack() (rung int, answered func() int) {
 		closeAll(waiting)
 		waiting = nil
 	})
-	count := 0
-	return len(waiting), func() int {
+	rung, answered := len(waiting), 0
+	return func() (int, int) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		waiting = slices.DeleteFunc(waiting, func(socket parted) bool {
 			ended, acknowledged := socket.outcome()
-			if acknowledged {
-				count++
+			if acknowledged && socket.shared {
+				rung--
+			} else if acknowledged {
+				answered++
 			}
 			if ended {
 				socket.close()
 			}
 			return ended
 		})
-		return count
+		return rung, answered
 	}
 }

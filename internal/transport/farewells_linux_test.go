@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -50,32 +51,48 @@ func TestOnlyAServedVotersDeviceThatCanBeReachedAnswersARing(t *testing.T) {
 	reset := leaveWith(t, &f, protocol.KindLodged)
 	dropIncoming(reset)
 
-	rung, answered := f.RingBack()
+	count := f.RingBack()
 	WithSocket(reset.wire, func(fd int) {
 		must.Do(unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
 	})
 	must.Do(reset.wire.Close())
-	wait.Until(t, "two have answered", func() bool { return answered() >= 2 })
+	wait.Until(t, "two have answered", func() bool { _, answered := count(); return answered >= 2 })
 	time.Sleep(300 * time.Millisecond)
-	if rung != 4 || answered() != 2 {
-		t.Errorf("%d were rung, and %d have answered", rung, answered())
+	if rung, answered := count(); rung != 4 || answered != 2 {
+		t.Errorf("%d were rung, and %d have answered", rung, answered)
 	}
-	if again, _ := f.RingBack(); again != 0 {
+	if again, _ := f.RingBack()(); again != 0 {
 		t.Errorf("%d were rung twice", again)
 	}
 }
 
-func TestAProxyIsNotRungInPlaceOfItsVoters(t *testing.T) {
+// expectCount waits until a ring has come to some numbers.
+func expectCount(t *testing.T, f *Farewells, wantRung, wantAnswered int) {
+	t.Helper()
+	count := f.RingBack()
+	wait.Until(t, fmt.Sprint(wantRung, " count as rung, and ", wantAnswered, " as having answered"), func() bool {
+		rung, answered := count()
+		return rung == wantRung && answered == wantAnswered
+	})
+}
+
+func TestAProxyDoesNotAnswerInPlaceOfItsVoters(t *testing.T) {
 	t.Parallel()
 	var f Farewells
 	for _, address := range []byte{200, 201, 200} {
 		leaveFrom(t, &f, protocol.KindLodged, address)
 	}
-	if rung, _ := f.RingBack(); rung != 1 {
-		t.Errorf("%d were rung, and one has an address of her own", rung)
-	}
+	expectCount(t, &f, 1, 1)
 	leaveFrom(t, &f, protocol.KindLodged, 200)
-	if rung, _ := f.RingBack(); rung != 0 {
-		t.Error("the proxy was rung for its next voter")
+	expectCount(t, &f, 0, 0)
+}
+
+func TestTheSilenceOfVotersWhoShareAnAddressCounts(t *testing.T) {
+	t.Parallel()
+	var f Farewells
+	leaveFrom(t, &f, protocol.KindLodged, 203)
+	for range 3 {
+		dropIncoming(leaveFrom(t, &f, protocol.KindLodged, 202))
 	}
+	expectCount(t, &f, 4, 1)
 }

@@ -15,3 +15,16 @@
 **Cost.** The ring no longer helps behind a proxy, or where the network is back only after the ring. Village 400 closes 49 s late again, as it did before there was a ring, so `TestLostGoodbyesHoldUpNoVillage` has its old mark back. A proxy that gives each voter a source address of her own would still answer for her.
 
 **Tests.** `simulation.TestLateAnswersEndNoDoubt` and `TestVotersWhoCameSinceAnswerForNoNetworkThatIsDown`, which fail without the fix, and `transport.TestAProxyIsNotRungInPlaceOfItsVoters`. The ring's first test in `transport` now gives each voter an address of her own.
+
+## Two more ways
+
+**Found by** another model that had not written the ring, on real processes. Neither was released.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A filter drops all data, and passes bare TCP. The town closed on 105 punctual voters | A FIN and its acknowledgement have no data, so all devices answered | The dials of those who are kept out get stuck. One of those voids all answers since the last voter, and the doubt stands again |
+| A carrier fails whose voters share one address, and a few home lines answer. The town closed on 33 | The fix for proxies, above, did not ring shared addresses, and so missed their silence | They are rung. Their silence counts, and their answers do not |
+
+**What is left.** A new leader does not know which doubts its predecessor's ring had ended. Two stuck dials then still mark the seal, but do not hold the doors.
+
+**Tests.** `simulation.TestAStuckDialBringsBackTheDoubtThatARingHasEnded` and `transport.TestTheSilenceOfVotersWhoShareAnAddressCounts`.

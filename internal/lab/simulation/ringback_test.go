@@ -159,10 +159,24 @@ func TestDialsThatGetStuckMarkTheSeal(t *testing.T) {
 			if c.heardSince {
 				arriving(s, faintFails+time.Minute, 20*time.Millisecond)
 			}
-			s.Pass(defaultCloses + 3*sec)
+			s.Pass(defaultCloses + defaultOvertime + 3*sec)
 			if seal := s.Seal(leaf, 0); seal.IsMarked() != c.marked {
 				t.Errorf("the seal has cut-short %d, and lists %v", seal.CutShort, seal.Evening.Since(federationtest.Opens))
 			}
 		})
+	}
+}
+
+// The way passes packets without data, and so the ring. The first stuck dial is found only after the answers.
+func TestAStuckDialBringsBackTheDoubtThatARingHasEnded(t *testing.T) {
+	t.Parallel()
+	const mended = defaultCloses + time.Minute
+	for _, cutOff := range []int{1, 4} {
+		s, _ := rushEndingWith(t, cutOff)
+		cutVoters(s, faintFails, mended, slices.Concat(s.Voters[:30], s.Fillers)...)
+		addHonest(s, 10, faintFails+sec, townLastCall)
+		s.After(faintFails+15*sec, s.Offices[leaf][1].StickDial)
+		s.Pass(mended + time.Minute)
+		expectSaved(t, s, s.Voters)
 	}
 }

@@ -260,7 +260,7 @@ func (p *process) Arriving(by time.Duration) bool {
 }
 
 // RingBack repeats its packet as TCP does, at gaps that double. A device forgets a connection a minute after it has left.
-func (p *process) RingBack() (rung int, answered func() int) {
+func (p *process) RingBack() func() (rung, answered int) {
 	m, w, count := p.machine, p.machine.world, 0
 	var ring func(l *Link, gap time.Duration)
 	ring = func(l *Link, gap time.Duration) {
@@ -279,7 +279,7 @@ func (p *process) RingBack() (rung int, answered func() int) {
 	for _, l := range links {
 		ring(l, timing.Tick)
 	}
-	return len(links), func() int { return count }
+	return func() (int, int) { return len(links), count }
 }
 
 func (p *process) Hangup(conn host.Conn) {

@@ -11,19 +11,18 @@ import (
 
 // A ringing is the last that a leader has asked for.
 type ringing struct {
-	name     []byte // the leader's term, and the body of its note
-	rung     int
-	answered func() int
+	name  []byte // the leader's term, and the body of its note
+	count func() (rung, answered int)
 }
 
 // ringBack says how many devices have answered so far. The leader repeats its note, and only a new one has any rung.
 func (d *Door) ringBack(body []byte) {
 	r := &d.ringing
 	if name := append(wire.AppendU64(nil, d.term), body...); !bytes.Equal(name, r.name) {
-		r.name = name
-		r.rung, r.answered = d.Host.RingBack()
+		r.name, r.count = name, d.Host.RingBack()
 	}
-	d.Outbox.Add(d.leader, Note{Kind: Rung, Body: append([]byte{byte(r.rung), byte(r.answered())}, body...)})
+	rung, answered := r.count()
+	d.Outbox.Add(d.leader, Note{Kind: Rung, Body: append([]byte{byte(rung), byte(answered)}, body...)})
 }
 
 // ParseRung decodes the body of a Rung.

@@ -19,6 +19,9 @@ type hush struct {
 	weight    int
 	ofStopped int  // the part of that which is owed to stopped packets
 	cutOff    bool // it is too sudden to be a mere report
+	stuck     bool // a dial has got stuck in it
+
+	refuted *refuted // by a ring, or nil
 }
 
 // A hush of this weight is an interruption. One voter who hangs up or falls silent weighs half of it, since calm evenings
@@ -55,13 +58,18 @@ func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 	}
 }
 
-// takeStuck takes a door's word that a dial has got stuck, unless a voter has got through since. Nobody
-// knows whose it was, so it weighs no more than a dropout. A ring does not refute it, since short packets may pass.
+// takeStuck takes a door's word that a dial has got stuck, unless a voter has got through since. Nobody knows
+// whose it was, so it weighs no more than a dropout. But it shows that the short packets of a ring prove nothing.
 func (l *Line) takeStuck(body []byte) {
 	h := &l.blackout.hush
-	if dial, err := door.ParseTrouble(body, l.Host.Now()); err == nil && dial.Began >= h.since && h.weight-h.ofStopped < suspectHush {
+	if dial, err := door.ParseTrouble(body, l.Host.Now()); err != nil || dial.Began < h.since {
+		return
+	}
+	if h.weight-h.ofStopped < suspectHush {
 		l.addToHush(suspectHush / 2)
 	}
+	h.stuck = true
+	l.takeBackAnswers()
 }
 
 func (l *Line) addToHush(weight int) {

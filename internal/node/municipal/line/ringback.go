@@ -17,7 +17,8 @@ import (
 // devices answer, the voters' network works. That is a fact, and it can only end a doubt: silence changes nothing.
 // The interruption stays listed until then and is made up, since the network may only just have come back.
 //
-// An answer says nothing against voters who have hung up or fallen silent.
+// An answer says nothing against voters who have hung up or fallen silent. Nor does it show that the way carries any data,
+// so all answers since the last voter was heard are void once a dial has got stuck.
 
 // A ringback is one test of the voters' network. Its times are on the host's clock.
 type ringback struct {
@@ -75,13 +76,47 @@ func (l *Line) weighAnswers() (done bool) {
 		rung, answered = rung+at.rung, answered+at.answered
 	}
 	rung, answered = rung-len(b.missing.through), answered-len(b.missing.through)
-	if answered <= 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
+	if b.hush.stuck || answered <= 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
 		return false
 	}
+	b.keepRefuted()
 	b.hush.forgetStopped()
 	done = b.missing.forgetStopped(answered, l.Host.Now())
 	if l.stale = true; done {
 		l.Host.Log().Info("the devices of voters who had finished have answered, so their network works", "rung", rung, "answered", answered)
 	}
 	return done
+}
+
+// refuted are the doubts as they stood before answers were weighed against them.
+type refuted struct {
+	missing   missing
+	ofStopped int
+	cutOff    bool
+}
+
+func (b *blackout) keepRefuted() {
+	if b.hush.refuted == nil {
+		b.hush.refuted = new(refuted)
+	}
+	r := b.hush.refuted
+	if b.missing.out && b.missing.weight > r.missing.weight {
+		r.missing = b.missing
+	}
+	r.ofStopped, r.cutOff = r.ofStopped+b.hush.ofStopped, r.cutOff || b.hush.cutOff
+}
+
+// takeBackAnswers has those doubts stand again.
+func (l *Line) takeBackAnswers() {
+	b := &l.blackout
+	r, h := b.hush.refuted, &b.hush
+	if r == nil {
+		return
+	}
+	if r.missing.out && (r.missing.certain || !b.missing.certain) {
+		b.missing = r.missing
+	}
+	l.addToHush(r.ofStopped)
+	h.ofStopped, h.cutOff, h.refuted = h.ofStopped+r.ofStopped, h.cutOff || r.cutOff, nil
+	l.Host.Log().Info("a dial has got stuck, so the answers of voters' devices show nothing")
 }
