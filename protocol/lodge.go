@@ -11,15 +11,26 @@ import (
 // nothing of the voter's counts in them so far, and proves nothing.
 type Lodge struct {
 	Lanes federation.Lanes
+	// Withdrawn names the voter's earlier lodgements that the office will not take again, each by [record.NameOf].
+	Withdrawn []string
 }
 
 // Frame encodes l.
-func (l Lodge) Frame() []byte { return wire.AppendU32([]byte{byte(KindLodge)}, int(l.Lanes)) }
+func (l Lodge) Frame() []byte {
+	b := wire.AppendU32([]byte{byte(KindLodge)}, int(l.Lanes))
+	for _, name := range l.Withdrawn {
+		b = append(b, name...)
+	}
+	return b
+}
 
 // ParseLodge decodes the body of a frame.
 func ParseLodge(body []byte) (Lodge, error) {
 	r := wire.NewReader(body)
-	l := Lodge{federation.Lanes(r.U32())}
+	l := Lodge{Lanes: federation.Lanes(r.U32())}
+	for r.Len() > 0 && r.Err() == nil && len(l.Withdrawn) < record.MaxWithdrew {
+		l.Withdrawn = append(l.Withdrawn, string(r.Take(record.NameSize)))
+	}
 	return l, r.Done()
 }
 

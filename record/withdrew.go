@@ -17,7 +17,10 @@ import (
 
 const (
 	withdrewKey = "withdrew"
-	maxWithdrew = federation.MaxLanes * MaxReinstatements
+	// MaxWithdrew is the most ballots that one credential can have had withdrawn.
+	MaxWithdrew = federation.MaxLanes * MaxReinstatements
+	// NameSize is the length of what [NameOf] returns.
+	NameSize = 2 * sha256.Size
 )
 
 // Withdrew names the held ballots that the cancellations of one credential have withdrawn so far, each by [NameOf].
@@ -43,8 +46,8 @@ func (w *Withdrew) appendLine(m *federation.Manifest, body []byte) ([]byte, erro
 		return body, nil
 	case m.Version < federation.LineageVersion:
 		return nil, malformed("a reinstatement under this manifest cannot list withdrawn ballots")
-	case len(w.Names) > maxWithdrew || slices.ContainsFunc(w.Names, isFalse):
-		return nil, malformed("the withdrawn ballots must be at most %d hashes, in lowercase hexadecimal", maxWithdrew)
+	case len(w.Names) > MaxWithdrew || slices.ContainsFunc(w.Names, isFalse):
+		return nil, malformed("the withdrawn ballots must be at most %d hashes, in lowercase hexadecimal", MaxWithdrew)
 	}
 	words := append([]string{withdrewKey, fmt.Sprint(len(w.Names))}, w.Names...)
 	return append(append(body, strings.Join(words, " ")...), '\n'), nil
@@ -55,7 +58,7 @@ func (p *textParser) withdrew() *Withdrew {
 		return nil
 	}
 	w := new(Withdrew)
-	for range min(p.key(withdrewKey).number(), maxWithdrew+1) {
+	for range min(p.key(withdrewKey).number(), MaxWithdrew+1) {
 		w.Names = append(w.Names, p.word())
 	}
 	return w

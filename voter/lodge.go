@@ -96,7 +96,7 @@ func (s *Session) lodge(body []byte) error {
 		return nil
 	}
 	for _, referendum := range s.config.office().ReferendaOf(answer.Lanes) {
-		answer.Each = append(answer.Each, s.wrap(referendum))
+		answer.Each = append(answer.Each, s.wrap(referendum, request.Withdrawn))
 	}
 	s.member, s.lodging, s.unsure = nil, true, true
 	if s.changed {
@@ -121,10 +121,10 @@ func (s *Session) doubtHeld(lanes federation.Lanes) {
 
 // wrap returns the lodgement of the voter's choice, which has the same bytes each time. A voter who has
 // changed its mind gets another, and keeps the earlier one, since that may still reach the log first.
-func (s *Session) wrap(referendum int) lodging.Lodgement {
+func (s *Session) wrap(referendum int, withdrawn []string) lodging.Lodgement {
 	c := &s.config
 	number := numberOf(c.Manifest, referendum, c.Choices[referendum])
-	seed, origin := s.lodgingSeed(referendum, number)
+	seed, origin := s.lodgingSeed(referendum, number, withdrawn)
 	wrapped, secret := record.Lodge(c.Keys.Lane(referendum), &c.Key, seed, number)
 	secret.Origin = origin
 	g := Lodgement{Referendum: referendum, Stub: wrapped.Deposit.Stub(), Secret: secret}
@@ -137,10 +137,14 @@ func (s *Session) wrap(referendum int) lodging.Lodgement {
 }
 
 // lodgingSeed returns the seed with which a choice has been lodged before, or else a new one. A lodgement that may have
-// been withdrawn is never sent again: its reinstatement lists it, so the office could drop it unseen.
-func (s *Session) lodgingSeed(referendum, number int) (elgamal.Secret, *record.SeedOrigin) {
+// been withdrawn is never sent again: its reinstatement lists it, so the office could drop it unseen. If the device never heard
+// that one was held, only the office can say that it was withdrawn. A liar cannot fill the wallet that way.
+func (s *Session) lodgingSeed(referendum, number int, withdrawn []string) (elgamal.Secret, *record.SeedOrigin) {
+	if len(s.wallet.Lodgements) >= record.MaxWithdrew {
+		withdrawn = nil
+	}
 	for _, g := range s.wallet.Lodgements {
-		if g.Referendum == referendum && g.Secret != nil && g.Secret.Choice == number && g.Doubt == Undoubted {
+		if g.Referendum == referendum && g.Secret != nil && g.Secret.Choice == number && g.Doubt == Undoubted && !slices.Contains(withdrawn, record.NameOf(g.Stub)) {
 			return g.Secret.Seed, g.Secret.Origin
 		}
 	}

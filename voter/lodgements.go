@@ -13,8 +13,8 @@ import (
 
 // This file is the part of a wallet that keeps lodgements.
 
-// maxLodgements allows one for each choice in each lane, and one that is doubted, so none is ever dropped to make room.
-const maxLodgements = federation.MaxLanes * (elgamal.MaxChoices + 1)
+// maxLodgements allows one for each choice in each lane, one that is doubted, and those that were withdrawn, so none is ever dropped to make room.
+const maxLodgements = federation.MaxLanes*(elgamal.MaxChoices+1) + record.MaxWithdrew
 
 // A Lodgement is the voter's own note of a ballot that it has sent for the pool.
 type Lodgement struct {

@@ -259,3 +259,24 @@ func TestAWithdrawnBallotIsNotSavedOnceAnotherDeviceHasShuffled(t *testing.T) {
 		t.Errorf("the first wallet gave %+v", got)
 	}
 }
+
+// Her device has not heard that the lodgement was held, and would send the very bytes that the office has withdrawn.
+func TestAReinstatedVoterWhoHadNoAnswerLodgesAfresh(t *testing.T) {
+	t.Parallel()
+	h := &heldVoter{town: newVillage(t), desk: recordtest.NewDesk(lanvale, home, 0), receipts: filepath.Join(t.TempDir(), "receipts")}
+	first := h.add(func(p *simulation.Plan) { p.Place, p.Choices, p.LeavesHeld = 0, voter.Choices{rail: yes}, true })
+	first.Watch = func(v *simulation.Voter, p voter.Progress) {
+		if p.Stage == voter.Lodging {
+			h.After(0, func() { h.wallet = v.Wallet })
+		}
+	}
+	if !h.RunUntil(5*time.Second, func() bool { return first.Done }) || !must.Get(voter.ParseWallet(h.wallet)).Lodgements[0].UnderWay() {
+		t.Fatal("no wallet was kept from before the answer")
+	}
+	h.cancel(record.Died)
+	h.order(h.desk.Reinstatement(0, 0))
+	got := h.visit(voter.Choices{rail: yes})
+	if got.State != voter.Held || got.Receipt.Lodged.Stub == resultOf(first, rail).Receipt.Lodged.Stub {
+		t.Errorf("got %+v, and not a new lodgement that is held", got)
+	}
+}

@@ -94,7 +94,7 @@ func (b *Box) judgeLodged(x *lodged) []byte {
 	inEntry := map[int]federation.Lanes{}
 	for nth, g := range x.lodgements {
 		voter, onRoll := b.roll.Index(g.Credential)
-		if x.isTrue[nth] && onRoll && b.EntitledIn(voter).Has(g.Lane) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) {
+		if x.isTrue[nth] && onRoll && b.EntitledIn(voter).Has(g.Lane) && !(b.Settled(voter) | inEntry[voter]).Has(g.Lane) && !b.isRefused(voter, g) {
 			inEntry[voter] |= federation.Lane(g.Lane)
 			stub := g.Deposit.Stub()
 			taken = append(taken, lodger{voter: voter, lane: uint8(g.Lane), nth: uint16(nth), signed: (*signed)(slices.Concat(stub[:], g.Signature[:]))})

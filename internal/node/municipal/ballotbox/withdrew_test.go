@@ -30,3 +30,17 @@ func TestAReinstatementMustListEveryBallotThatWasWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+// A leader has kept the lodgement, and logs it again before its voter is back.
+func TestAWithdrawnBallotStaysWithdrawnAfterAReinstatement(t *testing.T) {
+	l, desk := newLogOf(t, newPoolBox), recordtest.NewDesk(poolTown(), 0, 0)
+	l.lodge(0, 0, 3)
+	l.add(OrderEntry(desk.Cancellation(1, record.Cancellation{Cause: record.Died})))
+	l.add(OrderEntry(desk.Listing(1, 0, l.Withdrew(1)...)))
+	if !l.EntitledIn(1).Has(0) {
+		t.Fatal("she is not reinstated")
+	}
+	if l.lodge(0, 0, 3); l.Held(1) != 0 {
+		t.Error("the ballot that was withdrawn is held again")
+	}
+}

@@ -45,7 +45,7 @@ func (l *Line) ask(v *voter, open federation.Lanes) {
 	}
 	l.become(v, asked)
 	v.lodges, v.askedFor, v.summoned, v.company = true, v.lanes&open, l.Host.Now(), len(l.stays)
-	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor}.Frame(), v)
+	l.note(door.Tell, protocol.Lodge{Lanes: v.askedFor, Withdrawn: l.Box.Refused(v.index)}.Frame(), v)
 	wait := l.lodgingTime(v)
 	if short := l.timeAtClose(v); short < wait {
 		wait, l.pastOf(v).hurried = short, true
