@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/shuffle"
@@ -44,6 +45,16 @@ type Lodged struct {
 func (l *Lodged) Prove(token sig.PublicKey) (record.Inclusion, bool) {
 	for _, g := range l.ranges {
 		if inclusion, found := g.Prove(token); found {
+			return inclusion, true
+		}
+	}
+	return record.Inclusion{}, false
+}
+
+// ProveBallot is Prove for one very ballot. The log can have others of the same token.
+func (l *Lodged) ProveBallot(ballot elgamal.Ballot) (record.Inclusion, bool) {
+	for _, g := range l.ranges {
+		if inclusion, found := g.ProveBallot(ballot); found {
 			return inclusion, true
 		}
 	}
@@ -225,7 +236,7 @@ func (f *follower) counted(first int) (*lodging.Transcript, error) {
 	}
 	t, ballots, err := batch.OpenMixed(f.lane, encoded)
 	if err == nil {
-		err = ballots.CheckLogged(f.lane, f.logged)
+		err = ballots.CheckLogged(f.Manifest, f.lane, f.logged)
 	}
 	if err != nil {
 		return nil, broken("the batch at position %d of the pool: %w", first, err)

@@ -51,10 +51,11 @@ func (c *checkedStretch) checkProofs(keys *record.KeySet, referendum int) error 
 // addEncrypted counts an encrypted ballot. It names no run, so its token could stand
 // in two batches.
 func (c *recount) addEncrypted(ballot *record.Ballot) error {
-	if c.tokens.Has(ballot.Token) {
+	identity := ballot.Identity(c.manifest)
+	if c.tokens.Has(identity) {
 		return invalidError{errTwice}
 	}
-	c.tokens.Add(ballot.Token, len(c.runs)-1)
+	c.tokens.Add(identity, len(c.runs)-1)
 	return nil
 }
 

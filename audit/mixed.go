@@ -121,7 +121,7 @@ func (c *recount) addMix(mix checkedMix) error {
 // members look for it: in that batch, or in one that it names.
 func (c *recount) checkOmissions() error {
 	for _, o := range c.omissions {
-		batch, counted := c.tokens.Batch(o.ballot.Token)
+		batch, counted := c.tokens.Batch(o.ballot.Identity(c.manifest))
 		if !counted || c.runs[batch] != o.ballot.Run && !slices.Contains(o.earlier, c.runs[batch]) {
 			return api.EntryError{Index: o.entry, Err: invalid("the mixed batch leaves out a true ballot, and names no batch that has its token")}
 		}

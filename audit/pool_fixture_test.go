@@ -77,6 +77,12 @@ func (f *poolForgery) sharingToken(cheat, friend int) []lodging.Lodgement {
 	return []lodging.Lodgement{g}
 }
 
+// repeating returns a cheat's lodgement of a friend's very ballot, in another envelope.
+func (f *poolForgery) repeating(cheat, friend int) []lodging.Lodgement {
+	_, secret := f.Lodgement(friend)
+	return []lodging.Lodgement{f.Lodge(f.Credential(cheat), f.BallotKey().Encrypt(secret.Seed, secret.Choice), recordtest.Secret("repeating", cheat))}
+}
+
 // spoilt returns the lodgements of n cheats, from a place on, who go through all the ways to give no ballot.
 func (f *poolForgery) spoilt(from, n int) (lodgements []lodging.Lodgement) {
 	for cheat := from; cheat < from+n; cheat++ {

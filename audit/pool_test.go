@@ -63,12 +63,20 @@ var soundPools = []poolCase{
 		f.mix(f.Lodgements(0, 19), f.copying(19, member))
 		f.mix(f.Lodgements(20, 20), f.copying(40, 3), f.copying(41, 3), f.copying(42, 30))
 	}},
-	{"shared tokens", "", api.Mixed, afterFirst(func(f *poolForgery) {
-		f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3), f.sharingToken(41, 30))
+	{"repeated ballots", "", api.Mixed, afterFirst(func(f *poolForgery) {
+		f.mix(f.Lodgements(20, 20), f.repeating(40, 3), f.repeating(41, 30))
 		f.dropLast(3)
 		f.dropLast(30)
 		f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
 	})},
+	{"shared tokens", "", api.Mixed, afterFirst(func(f *poolForgery) { f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3), f.sharingToken(41, 30)) })},
+	{"a token on both paths", "", api.Mixed, func(f *poolForgery) {
+		r := play(poolFederation(), town, 100, 22, 1)
+		again, _ := record.Lodge(f.Lane, f.Credential(40), r.Seats[1].Secrets[local], 0)
+		f.add(r)
+		f.mix(f.Lodgements(0, 20))
+		f.mix(append(f.Lodgements(20, 20), again))
+	}},
 	{"a pool below its floor", "", api.Broken, func(f *poolForgery) { f.held(f.Lodgements(10, 19)) }},
 	{"a member left out", "", api.Broken, afterFirst(func(f *poolForgery) { f.mix(f.Lodgements(member+1, 20)) })},
 }
@@ -80,11 +88,17 @@ var forgedPools = []poolCase{
 	})},
 	{"a choice changed", ", entry 24: the ballot is no true one", api.Broken, afterBoth(func(f *poolForgery) { f.changeChoice(24) })},
 	{"ballots out of order", ", entry 23: *out of order", api.Mixed, afterBoth(func(f *poolForgery) { slices.Reverse(f.entries[22:24]) })},
-	{"a token counted twice", ", entry *: the token is counted twice", api.Mixed, afterFirst(func(f *poolForgery) {
-		f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3))
+	{"a ballot counted twice", ", entry *: the token is counted twice", api.Mixed, afterFirst(func(f *poolForgery) {
+		f.mix(f.Lodgements(20, 20), f.repeating(40, 3))
 	})},
+	{"a ballot left out for another of its token", ", entry 21: the mixed batch leaves out a true ballot", api.Broken, func(f *poolForgery) {
+		f.mix(f.Lodgements(0, 19), f.sharingToken(19, 30))
+		f.mix(f.Lodgements(20, 20))
+		f.dropLast(30)
+		f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
+	}},
 	{"an earlier batch not named", ", entry 21: the mixed batch leaves out a true ballot", api.Broken, afterFirst(func(f *poolForgery) {
-		f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3))
+		f.mix(f.Lodgements(20, 20), f.repeating(40, 3))
 		f.dropLast(3)
 	})},
 	{"a ballot swapped by the office", ", entry 21: *the office's mix is invalid", api.Broken, inTranscript(func(f *poolForgery, t *lodging.Transcript) {
@@ -129,13 +143,6 @@ var forgedPools = []poolCase{
 	{"a voter on both paths", ", entry 41: voter 42 of the roll gets a second token", api.Mixed, func(f *poolForgery) {
 		f.add(play(poolFederation(), town, 42, 22, 1))
 		afterBoth(func(*poolForgery) {})(f)
-	}},
-	{"a token on both paths", ", entry *: the token is counted twice", api.Mixed, func(f *poolForgery) {
-		r := play(poolFederation(), town, 100, 22, 1)
-		again, _ := record.Lodge(f.Lane, f.Credential(40), r.Seats[1].Secrets[local], 0)
-		f.add(r)
-		f.mix(f.Lodgements(0, 20))
-		f.mix(append(f.Lodgements(20, 20), again))
 	}},
 	{"a cancelled member", ": credential 7 of the roll has a token, but it was cancelled", api.Mixed, afterBoth(func(f *poolForgery) { f.cancel(7) })},
 	{"a member called not served", ", entry 45: the request is of a voter who has a token", api.Mixed, afterBoth(func(f *poolForgery) {
@@ -275,7 +282,7 @@ func TestAllMembersOfABatchAskAlikeWhateverCheatsHaveCopied(t *testing.T) {
 
 	seal := publishPool(n, f.Pool,
 		slices.Concat(f.Lodgements(100, 19), f.copying(119, member)),
-		slices.Concat(f.Lodgements(120, 19), f.sharingToken(139, 60)),
+		slices.Concat(f.Lodgements(120, 19), f.repeating(139, 60)),
 		slices.Concat(f.Lodgements(20, 20), f.Lodgements(60, 1), f.spoilt(40, 4)))
 	if seal.Tokens != 65 || seal.Lodged != 59 || seal.Spoilt != 6 || seal.Joint() != 0 {
 		t.Fatalf("the seal has %+v", seal.Tally)

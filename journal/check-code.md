@@ -55,7 +55,7 @@ Taking the choice out of a lodged receipt means making its ballot again. The pag
 
 ## What is left
 
-- A lodged ballot whose token an accomplice has used first passes the check. Only the check of the count finds that, after the close.
+- A lodged ballot whose token an accomplice has used first passes the check. Only the check of the count finds that, after the close. That is [mended](bugs/accomplice-takes-the-token-first.md) for new votes.
 - A voter who gives the code of only one of her two visits gets the alarm for the other's questions. Its words tell her to add that code.
 - A false page can claim that it showed the code on an earlier visit. The honest page tells her to report it if she never saw one, but the false one need not.
 - A browser may keep an overwritten wallet in its files for a while, encrypted under the letter's code.

@@ -55,13 +55,18 @@ type Intake struct {
 // token that is issued, unless the box has a ballot of that token already. The intake is good until
 // the box saves another.
 func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Intake {
+	return b.admit(issued, elgamal.Ballot.Token, parts...)
+}
+
+// admit takes the first ballot of each identity.
+func (b *Box) admit(issued func(token sig.PublicKey) bool, identity func(elgamal.Ballot) [tokenSize]byte, parts ...Checked) Intake {
 	var ballots []elgamal.Ballot
 	sums := []elgamal.Sum{b.sum}
 	for _, part := range parts {
 		ballots, sums = append(ballots, part.ballots...), append(sums, part.sum)
 	}
 	all := len(ballots)
-	ballots = slices.DeleteFunc(firstOfEachToken(ballots), func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(x.Token()) })
+	ballots = slices.DeleteFunc(firstOfEach(ballots, identity), func(x elgamal.Ballot) bool { return !issued(x.Token()) || b.tokens.Has(identity(x)) })
 	if len(ballots) < all {
 		sums = sums[:1]
 		for _, ballot := range ballots {
@@ -71,10 +76,15 @@ func (b *Box) Admit(issued func(token sig.PublicKey) bool, parts ...Checked) Int
 	return Intake{slices.Concat(ballots...), must.Get(elgamal.Add(sums...))} // every point has been decoded before
 }
 
-// firstOfEachToken sorts ballots by token, in place, and drops the later ones of each.
-func firstOfEachToken(ballots []elgamal.Ballot) []elgamal.Ballot {
+// firstOfEach sorts ballots by token, in place, and drops the later ones of each identity.
+func firstOfEach(ballots []elgamal.Ballot, identity func(elgamal.Ballot) [tokenSize]byte) []elgamal.Ballot {
 	slices.SortStableFunc(ballots, func(x, y elgamal.Ballot) int { return bytes.Compare(x[:tokenSize], y[:tokenSize]) })
-	return slices.CompactFunc(ballots, func(x, y elgamal.Ballot) bool { return markOf(x.Token()) == markOf(y.Token()) })
+	seen := make(map[mark]bool, len(ballots))
+	return slices.DeleteFunc(ballots, func(x elgamal.Ballot) (isRepeat bool) {
+		own := markOf(identity(x))
+		isRepeat, seen[own] = seen[own], true
+		return isRepeat
+	})
 }
 
 // Ballots returns its ballots, as they stand under a run's batch.

@@ -21,7 +21,7 @@ const hashSize = len(merkle.Hash{})
 type Inventory struct {
 	batch     Batch
 	sum       elgamal.Sum // of the whole box, with this batch
-	tokens    []byte      // end to end, ascending
+	tokens    []byte      // the ballots' identities, end to end, by ascending token
 	leaves    []byte      // in the same order
 	envelopes []byte      // the hashes of those that a mixed batch has opened
 }
@@ -34,8 +34,8 @@ type Fetch func() ([]elgamal.Ballot, error)
 func (b *Box) Inventory(batch Batch, in Intake) Inventory {
 	v := Inventory{batch: batch, sum: in.sum, tokens: make([]byte, 0, in.Len()*tokenSize), leaves: make([]byte, 0, in.Len()*hashSize)}
 	for ballot := range slices.Chunk(in.ballots, in.ballotSize()) {
-		leaf := leafOf(batch.Run, b.seal.Referendum, ballot)
-		v.tokens, v.leaves = append(v.tokens, ballot[:tokenSize]...), append(v.leaves, leaf[:]...)
+		leaf, identity := leafOf(batch.Run, b.seal.Referendum, ballot), identityOf(b.manifest, ballot, batch.Mixed())
+		v.tokens, v.leaves = append(v.tokens, identity[:]...), append(v.leaves, leaf[:]...)
 	}
 	return v
 }

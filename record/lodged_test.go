@@ -110,7 +110,12 @@ func TestABoxAdmitsOnlyThePoolsNextBatchWithItsTrueRepeats(t *testing.T) {
 	}
 }
 
+// Up to manifest 6 a token counts once, however it came.
 func TestBothPathsAddUpToOneTotalAndShareTheirTokens(t *testing.T) {
+	spec := federationtest.Flat(400, 200, 200, 200)
+	spec.Version, spec.Mixing = federation.LineageVersion, federation.DefaultMixing()
+	pooled := federationtest.New(spec)
+	pool := recordtest.NewPool(pooled, 0, 0)
 	m, run := pooled.Manifest, shuffle.RunID{7: 1}
 	box, key := record.NewBox(m, 0, 0), recordtest.Key(pooled, 0, 0)
 	_, early := pool.Lodgement(0)
@@ -138,6 +143,32 @@ func TestBothPathsAddUpToOneTotalAndShareTheirTokens(t *testing.T) {
 	batch, ballots, err := must.Get(record.OpenRange(seal.Seal, mixed, must.Get(log.AppendRange(nil, mixed)))).Batch()
 	if err != nil || len(ballots) != 29 || !slices.Equal(batch.Earlier, []shuffle.RunID{run}) {
 		t.Fatalf("the mixed batch is %+v, with %d ballots: %v", batch, len(ballots), err)
+	}
+}
+
+// The device that made three voters' ballots has given their seeds to accomplices, who cast other choices with them first.
+func TestNoOtherChoiceTakesTheTokenOfALodgedBallot(t *testing.T) {
+	box, run := record.NewBox(pooled.Manifest, 0, 0), shuffle.RunID{7: 1}
+	rival := func(accomplice, victim int) lodging.Lodgement {
+		_, secret := pool.Lodgement(victim)
+		g, _ := record.Lodge(pool.Lane, pool.Credential(accomplice), secret.Seed, (secret.Choice+1)%3)
+		return g
+	}
+	_, first := pool.Lodgement(0)
+	recordtest.Save(pooled, 0, box, record.Encrypt(recordtest.Key(pooled, 0, 0), run, 0, first.Seed, 1))
+	pool.Save(box, append(pool.Lodgements(100, 29), rival(200, 1)))
+	pool.Save(box, append(pool.Lodgements(0, 30), rival(201, 2)))
+
+	log, mixed := box.Seal(), record.PoolRun(0, 30)
+	batch := must.Get(record.OpenRange(log.Seal(), mixed, must.Get(log.AppendRange(nil, mixed))))
+	for victim := range 3 {
+		_, secret := pool.Lodgement(victim)
+		if _, found := batch.ProveBallot(pool.BallotKey().Encrypt(secret.Seed, secret.Choice)); !found {
+			t.Errorf("the ballot of voter %d does not count", victim)
+		}
+	}
+	if log.Saved() != log.Seal().Tokens {
+		t.Errorf("%d voters have %d ballots", log.Seal().Tokens, log.Saved())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/lodging"
 	"referendum/shuffle"
 	"referendum/sig"
@@ -49,12 +50,16 @@ func (b *Box) Mixed() int { return int(b.seal.Lodgements()) }
 func (b *Box) Repeated(deposits *lodging.Mix) []lodging.Repeat { return b.opened.Repeats(deposits) }
 
 // AdmitMixed returns what the box would save of the pool's next batch: each true ballot
-// whose token is new. The intake is good until the box saves another.
+// whose identity is new. The intake is good until the box saves another.
 func (b *Box) AdmitMixed(t *lodging.Transcript, ballots Checked) (Intake, error) {
 	if err := CheckNext(t, b.Mixed(), &b.opened); err != nil {
 		return Intake{}, err
 	}
-	return b.Admit(func(sig.PublicKey) bool { return true }, ballots), nil
+	return b.admit(func(sig.PublicKey) bool { return true }, b.lodgedIdentity, ballots), nil
+}
+
+func (b *Box) lodgedIdentity(ballot elgamal.Ballot) [tokenSize]byte {
+	return identityOf(b.manifest, ballot, true)
 }
 
 // Opened knows the envelopes that a lane's batches have opened, as a [lodging.Opened] does.
@@ -94,10 +99,10 @@ func (b *Box) MixedInventory(t *lodging.Transcript, in Intake) Inventory {
 	return v
 }
 
-// savedEarlier returns the batches that have a token of the transcript already.
+// savedEarlier returns the batches that have a ballot of the transcript already.
 func (b *Box) savedEarlier(t *lodging.Transcript) (runs []shuffle.RunID) {
 	for _, ballot := range t.Ballots() {
-		if saved, _ := b.tokens.find(ballot.Token()); saved != nil {
+		if saved, _ := b.tokens.find(b.lodgedIdentity(ballot)); saved != nil {
 			runs = append(runs, saved.Run)
 		}
 	}

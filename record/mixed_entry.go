@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"referendum/elgamal"
+	"referendum/federation"
 	"referendum/lodging"
 )
 
@@ -30,10 +31,14 @@ func (b *Batch) OpenMixed(lane *lodging.Lane, transcript []byte) (*lodging.Trans
 func (c Checked) Sum() elgamal.Sum { return c.sum }
 
 // CheckLogged verifies that some ballots of a log have each of a mixed batch's true ones, or
-// another true ballot of the same token. Only the token's own voter can make such a second one.
-func (c Checked) CheckLogged(lane *lodging.Lane, logged []Ballot) error {
+// another true ballot of the same identity. Only the token's own voter can make such a second one.
+func (c Checked) CheckLogged(m *federation.Manifest, lane *lodging.Lane, logged []Ballot) error {
+	marks := make([]mark, len(logged))
+	for i := range logged {
+		marks[i] = markOf(logged[i].Identity(m))
+	}
 	for _, ballot := range c.ballots {
-		at := slices.IndexFunc(logged, func(b Ballot) bool { return markOf(b.Token) == markOf(ballot.Token()) })
+		at := slices.Index(marks, markOf(identityOf(m, ballot, true)))
 		if at < 0 {
 			return inconsistent("the log leaves out a true ballot")
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/lodging"
 	"referendum/merkle"
 	"referendum/shuffle"
@@ -101,9 +102,16 @@ func CompareToRun(entry []byte, run shuffle.RunID) int {
 }
 
 // Prove returns the ballot of one of the run's tokens, with its place in the log.
-func (g *Range) Prove(token sig.PublicKey) (Inclusion, bool) {
+func (g *Range) Prove(token sig.PublicKey) (Inclusion, bool) { return g.prove(token, token[:]) }
+
+// ProveBallot is Prove for one very ballot. A mixed batch can have others of the same token.
+func (g *Range) ProveBallot(ballot elgamal.Ballot) (Inclusion, bool) {
+	return g.prove(ballot.Token(), ballot)
+}
+
+func (g *Range) prove(token sig.PublicKey, part []byte) (Inclusion, bool) {
 	for i, encoded := range g.entries {
-		if kindOf(encoded) != entryBallot || !bytes.Contains(encoded, token[:]) {
+		if kindOf(encoded) != entryBallot || !bytes.Contains(encoded, part) {
 			continue
 		}
 		if ballot, err := parse("ballot", encoded, ReadBallot); err == nil && ballot.Run == g.run && ballot.Token == token {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"referendum/elgamal"
 	"referendum/federation"
 	"referendum/merkle"
 	"referendum/shuffle"
@@ -117,7 +118,7 @@ func (b *Box) Repeats(batch shuffle.Polynomial, in *Intake) (saved []Covered) {
 // That release went by the ballots in the envelopes, and took the first eight.
 func (b *Box) StoredRepeats(issued func(token sig.PublicKey) bool, cast Checked) (saved []Covered) {
 	const most = 8
-	for _, ballot := range firstOfEachToken(slices.Clone(cast.ballots)) {
+	for _, ballot := range firstOfEach(slices.Clone(cast.ballots), elgamal.Ballot.Token) {
 		if len(saved) == most || !issued(ballot.Token()) {
 			continue
 		}

@@ -209,9 +209,10 @@ func (c *count) judgeLodged(m *federation.Manifest, receipt *record.LodgedReceip
 		}
 		return c.conclude(verificationOf(m, chain, nil), nil)
 	}
-	switch inclusion, included := c.lodged.Prove(ballot.Token()); {
-	case included && inclusion.Ballot.Encrypted == string(ballot):
+	if inclusion, included := c.lodged.ProveBallot(ballot); included {
 		return c.conclude(CheckProof(m, c.proof(m, inclusion), memo))
+	}
+	switch _, included := c.lodged.Prove(ballot.Token()); {
 	case receipt.Secret == nil: // so nothing shows that the ballot was ever in the deposit
 		return Verification{Office: office}, fmt.Errorf("%w: its ballot is not in its batch, so it is damaged, or the device that voted has cheated", ErrReceipt)
 	case included:

@@ -54,8 +54,13 @@ func shuffleAlike(t *testing.T, f *livetest.Federation) []ballotOf {
 // Every office is honest here, and only the voters' devices cheat or are broken. Every victim wants to vote no.
 func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 	long.Only(t)
+	t.Run("manifest 6", func(t *testing.T) { verifyCheatedVoters(t, federation.LineageVersion) })
+	t.Run("a new vote", func(t *testing.T) { verifyCheatedVoters(t, federation.Version) })
+}
+
+func verifyCheatedVoters(t *testing.T, version int) {
 	const yes, no = 0, 1
-	f := livetest.StartLodging(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	f := livetest.StartLodgingUnder(t, version, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
 	f.Bustle()
 	lodge := func(who federation.Credential, secret *record.Secret) ballotOf {
 		return ballotOf{who, f.LodgeAs(who, no, secret)}
@@ -84,6 +89,10 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 	plain := func(b ballotOf) []byte { return voter.EncodeReceipts(f.Manifest, []voter.Result{{Receipt: b.receipt}}) }
 
 	own := append([]ballotOf{honest}, shuffled...)
+	isDisplaced := version < federation.SteadyVersion
+	if !isDisplaced {
+		own = append(own, displaced)
+	}
 	for _, b := range own {
 		said := verify(0, f.Download(b.who, b.receipt), "--code", b.who.Code())
 		if !strings.HasPrefix(said, "rail=no\n") || !strings.Contains(said, "counted in the total") || !strings.Contains(said, "is your own") {
@@ -106,6 +115,9 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 		"a stranger's lodged receipt":          {ballotOf{bob, honest.receipt}, exitFailure},
 		"a yes that was lodged with her token": {displaced, exitNo},
 	} {
+		if attack.ballotOf == displaced && !isDisplaced {
+			continue
+		}
 		for _, file := range [][]byte{f.Download(attack.who, attack.receipt), plain(attack.ballotOf)} {
 			if said := verify(attack.status, file, "--code", attack.who.Code()); strings.Contains(said, "counted in the total") {
 				t.Errorf("%s passes:\n%s", name, said)
@@ -148,6 +160,9 @@ func TestVerifyCallsNoBallotOnesOwnThatIsNot(t *testing.T) {
 
 	// A receipt that has forgotten its choice still leads to the very ballot, and to no other.
 	for status, b := range map[int]ballotOf{0: honest, exitFailure: displaced} {
+		if !isDisplaced {
+			status = 0
+		}
 		b.receipt = must.Get(b.receipt.WithoutChoice(f.Manifest))
 		if said := verify(status, plain(b)); strings.Contains(said, "=no") || strings.Contains(said, "provided that") {
 			t.Errorf("without its choice, it says:\n%s", said)

@@ -1,5 +1,5 @@
 // Encrypted ballots, their proofs and their sum: "Ballot" in docs/formats.md.
-import { digest } from "./crypto.js";
+import { digest, sha256 } from "./crypto.js";
 import { about, atEntry, must } from "./fault.js";
 import { num } from "./field.js";
 import { challenge, combine, derivePoint, G, numberOf, Point, randomWeight, readNumber, readPoint } from "./group.js";
@@ -63,8 +63,16 @@ export function allHold(equations) {
   return combine(weighted).is0();
 }
 
-/** @param {Buffer} encrypted */
-const markOf = (encrypted) => hex(encrypted.subarray(0, 16));
+/**
+ * What no two ballots of a log may share. That is the token, but from manifest 7 on a lodged ballot's ciphertext.
+ * @param {import("./manifest.js").Manifest} m
+ * @param {Buffer} encrypted
+ * @param {boolean} lodged
+ */
+function markOf(m, encrypted, lodged) {
+  const ciphertext = encrypted.subarray(0, (encrypted.length - 3 * 32) / 2);
+  return hex((lodged && m.version >= 7 ? sha256(ciphertext) : encrypted).subarray(0, 16));
+}
 
 /** The encrypted ballots of one log. Their counts are those of the opening, if they add up to its sum. */
 export class EncryptedBallots {
@@ -98,7 +106,8 @@ export class EncryptedBallots {
     const encrypted = r.take(32 * (2 * choices + 5));
     const token = encrypted.subarray(0, 32);
     const count = (proven = false) => this.count(entry, run, encrypted, proven);
-    return { run, referendum, encrypted, tag: tagOf(this.m, this.office, referendum, token), rank: BigInt(`0x${hex(token)}`), count };
+    const ranked = this.m.version >= 7 && run.subarray(0, 24).every((byte) => byte === 0xff) ? encrypted : token; // lodged ones may share a token
+    return { run, referendum, encrypted, tag: tagOf(this.m, this.office, referendum, token), rank: BigInt(`0x${hex(ranked)}`), count };
   }
 
   /**
@@ -110,17 +119,18 @@ export class EncryptedBallots {
   count(entry, run, encrypted, proven) {
     const { opening, tokens } = this;
     must(opening, "the log has a ballot, and the seal names no closing");
-    must(!tokens.has(markOf(encrypted)), "the token is counted twice");
-    tokens.set(markOf(encrypted), hex(run));
+    const mark = markOf(this.m, encrypted, proven);
+    must(!tokens.has(mark), "the token is counted twice");
+    tokens.set(mark, hex(run));
     const { points, equations } = about("the ballot's proof is false", () => decode(encrypted, (r) => readEncrypted(r, opening.key)));
     this.sum = this.sum.map((point, i) => point.add(points[i]));
     if (!proven) this.unproven.push({ entry, equations });
     if (this.unproven.length === atOnce) this.prove();
   }
 
-  /** @param {Buffer} encrypted It gives the batch under which the ballot's token counts, if any. */
+  /** @param {Buffer} encrypted A lodged ballot. This gives the batch under which it or its like counts, if any. */
   runOf(encrypted) {
-    return this.tokens.get(markOf(encrypted));
+    return this.tokens.get(markOf(this.m, encrypted, true));
   }
 
   /** Checks the proofs that are still due, and names the first false one. */

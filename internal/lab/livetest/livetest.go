@@ -68,7 +68,14 @@ func Start(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
 
 // StartLodging is Start with empty pools. A voter without company lodges at once, until [Federation.Bustle] is called.
 func StartLodging(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	return startWith(t, federationtest.Flat(electorate, 1), federation.Mixing{Patience: voting / 2}, nil, referenda)
+	return StartLodgingUnder(t, federation.Version, referenda...)
+}
+
+// StartLodgingUnder is StartLodging with a manifest of some version.
+func StartLodgingUnder(t testing.TB, version int, referenda ...federation.DraftReferendum) *Federation {
+	spec := federationtest.Flat(electorate, 1)
+	spec.Version = version
+	return startWith(t, spec, federation.Mixing{Patience: voting / 2}, nil, referenda)
 }
 
 // StartVillage is Start for a small Home with empty pools, the default patience and three holders.
