@@ -14,6 +14,6 @@
 
 **Cost.** Wallets have version 8, and that refusal has one more byte. A lying leader can turn "held" into "not known" until another answers.
 
-**What remains.** A lying leader that has kept the withdrawn lodgement could log it again after a reinstatement, before its voter returns. That was only reasoned.
+**What remains.** A lying leader that has kept the withdrawn lodgement could log it again after a reinstatement, before its voter returns. That is [mended](withdrawn-ballot-is-logged-again.md) for new votes.
 
 **Tests.** `voter.TestAReinstatedVoterCastsHerLastChoice`, `TestNoBallotIsCalledHeldOnceAnOrderHasWithdrawnIt`.
