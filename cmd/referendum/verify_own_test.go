@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,6 +26,12 @@ import (
 type ballotOf struct {
 	who     federation.Credential
 	receipt *record.Receipt
+}
+
+// An attack is a receipt that must not pass, and the status with which `verify` exits.
+type attack struct {
+	ballotOf
+	status int
 }
 
 // shuffleAlike has a batch vote no. Each device draws its ballots from the very same random numbers.
@@ -89,9 +96,11 @@ func verifyCheatedVoters(t *testing.T, version int) {
 	plain := func(b ballotOf) []byte { return voter.EncodeReceipts(f.Manifest, []voter.Result{{Receipt: b.receipt}}) }
 
 	own := append([]ballotOf{honest}, shuffled...)
-	isDisplaced := version < federation.SteadyVersion
-	if !isDisplaced {
-		own = append(own, displaced)
+	attacks := map[string]attack{"a yes that was lodged with her token": {displaced, exitNo}}
+	forgetful := map[ballotOf]int{honest: 0, displaced: exitFailure}
+	if version >= federation.SteadyVersion { // both ballots of her token count
+		own, forgetful[displaced] = append(own, displaced), 0
+		clear(attacks)
 	}
 	for _, b := range own {
 		said := verify(0, f.Download(b.who, b.receipt), "--code", b.who.Code())
@@ -105,19 +114,13 @@ func verifyCheatedVoters(t *testing.T, version int) {
 		t.Errorf("%d voters have found their no in a total that has %d", len(own), total.Counts[no])
 	}
 
-	for name, attack := range map[string]struct {
-		ballotOf
-		status int
-	}{
-		"one seed for two voters":              {clashing, exitFailure},
-		"the same, in the form of 0.10.0":      {unbound, exitFailure},
-		"a stranger's receipt of a run":        {ballotOf{bob, shuffled[0].receipt}, exitFailure},
-		"a stranger's lodged receipt":          {ballotOf{bob, honest.receipt}, exitFailure},
-		"a yes that was lodged with her token": {displaced, exitNo},
-	} {
-		if attack.ballotOf == displaced && !isDisplaced {
-			continue
-		}
+	maps.Copy(attacks, map[string]attack{
+		"one seed for two voters":         {clashing, exitFailure},
+		"the same, in the form of 0.10.0": {unbound, exitFailure},
+		"a stranger's receipt of a run":   {ballotOf{bob, shuffled[0].receipt}, exitFailure},
+		"a stranger's lodged receipt":     {ballotOf{bob, honest.receipt}, exitFailure},
+	})
+	for name, attack := range attacks {
 		for _, file := range [][]byte{f.Download(attack.who, attack.receipt), plain(attack.ballotOf)} {
 			if said := verify(attack.status, file, "--code", attack.who.Code()); strings.Contains(said, "counted in the total") {
 				t.Errorf("%s passes:\n%s", name, said)
@@ -159,10 +162,7 @@ func verifyCheatedVoters(t *testing.T, version int) {
 	}
 
 	// A receipt that has forgotten its choice still leads to the very ballot, and to no other.
-	for status, b := range map[int]ballotOf{0: honest, exitFailure: displaced} {
-		if !isDisplaced {
-			status = 0
-		}
+	for b, status := range forgetful {
 		b.receipt = must.Get(b.receipt.WithoutChoice(f.Manifest))
 		if said := verify(status, plain(b)); strings.Contains(said, "=no") || strings.Contains(said, "provided that") {
 			t.Errorf("without its choice, it says:\n%s", said)
