@@ -22,6 +22,23 @@ Only the options in bold were built. The others were weighed on paper.
 | | While the embargo lasts | Not built. It would help only where one town closes much later than the others |
 | | **After the all-clear** | The share's question and its repeats needed no new state |
 
+## What it costs
+
+These are three runs of each program in turn, on four cores of a busy 32-core AMD EPYC VM with a load of 30 to 50. Tests ran on the same cores at the lowest priority. "Before" is 618a5246.
+
+| Vote | `total_s` before | After | All servers' CPU-seconds before | After |
+| --- | --- | --- | --- | --- |
+| `town.json` without its fault and its hostile voters: six towns, three questions, 5,240 ballots | 0.53, 0.56, 0.48 | 0.60, 0.61, 0.62 | 8.0, 8.2, 8.3 | 8.9, 8.8, 8.6 |
+| `capital.json` with one question and 700 voters a second for 40 s: 27,854 ballots, nearly all at a city with a roll of a million | 0.34, 0.32, 0.32 | 1.45, 1.18, 1.30 | 38.4, 38.8, 35.8 | 42.4, 41.6, 39.1 |
+
+So small towns lose about 0.1 s, and that city 1 s. Its roll is a large part of that: building one of a million keys took 0.5 s by itself. No vote with 600,000 ballots was run. At the audit's 24,000 to 41,000 ballots a CPU-second they would take 15 to 25 CPU-seconds, on up to eight cores.
+
+The bytes on the links were not counted. They are about those of an audit, which read 4.5 MB in the first vote and 54 MB in the second, of which 34 MB are rolls. In the simulator a piece with 256 entries of runs has 160 to 180 kB.
+
+A holder's heap holds 92 MB for a roll of a million, 21 MB for 600,000 tokens, and 80 MB more if all were lodged. Those three were measured apart from a server.
+
+The next things to try are to send the roll before the close, and to audit while the embargo lasts.
+
 ## What a log that passes can still be
 
 | The town tries | Result |

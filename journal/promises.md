@@ -260,6 +260,9 @@ A model that had not written the pace found both. It also read three of the repl
 | The simulator's `checkShare`, and the `forger` of `liar_closing_test.go` | A forged closing without a true log gets no share any more, so the tests of second and early sums would have passed with those rules broken | A holder that so much as begins to audit a second or an early closing fails them | Yes, by reading: stricter. Every share still counts, and an audit does too |
 | `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Yes, by reading: the same demand |
 | `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Yes, by reading: as strict. Their helper fails if the audit does, so no refusal can pass for that of a second sum |
+| `record.TestBothPathsAddUpToOneTotalAndShareTheirTokens` | Under manifest 7 [a lodged ballot may share a token](bugs/accomplice-takes-the-token-first.md) | The same, under manifest 6 | Not yet |
+| `TestVerifyCallsNoBallotOnesOwnThatIsNot` | The same | All that it did, under manifest 6. Under manifest 7 the victim's own ballot must count | Not yet |
+| The cases of `audit/pool_test.go` with a shared token, in both recounts | The same | Those that drop a ballot, or count it twice, now have a cheat lodge the very same ballot. Another choice under one token must count, and a log that drops it fails | Not yet |
 
 ### Tests that were replaced during the last work on the close
 
