@@ -45,7 +45,7 @@ func (g *greeters) take(c *admission.Client) {
 	g.server.turns.crew.Go(func() {
 		if !g.greet(c) {
 			g.server.badGreetings.Add(1) // and never logged, because the error holds the client's address
-			g.server.turns.noteIfStuck(c)
+			g.server.turns.noteIfStuck(c, false)
 			_ = c.Close()
 		}
 		g.server.admission.Limits.Shaking.Add(-1)

@@ -17,6 +17,7 @@ type trouble struct {
 	at    atomic.Int64 // for want of room
 	stood atomic.Int64 // because it was starting, or stood still
 	stuck atomic.Int64 // see [turns.StuckDial]
+	mute  atomic.Int64 // see [turns.MuteDial]
 }
 
 // note says that the process has turned somebody away, or kept them waiting. The close makes up for that.
@@ -34,14 +35,21 @@ func (t *turns) Troubled() time.Duration {
 func (t *turns) TurnedAway() time.Duration { return time.Duration(t.trouble.at.Load()) }
 
 // noteIfStuck looks at a connection that ends before its join.
-func (t *turns) noteIfStuck(c *admission.Client) {
-	if !c.Own && t.Now()-c.Accepted >= timing.Unacked && transport.IsStuck(c.Wire) {
+func (t *turns) noteIfStuck(c *admission.Client, greeted bool) {
+	switch {
+	case c.Own || t.Now()-c.Accepted < timing.Unacked:
+	case transport.IsStuck(c.Wire):
 		t.trouble.stuck.Store(int64(c.Accepted))
+	case !greeted:
+		t.trouble.mute.Store(int64(c.Accepted))
 	}
 }
 
 // StuckDial implements host.Host.
 func (t *turns) StuckDial() time.Duration { return time.Duration(t.trouble.stuck.Load()) }
+
+// MuteDial implements host.Host.
+func (t *turns) MuteDial() time.Duration { return time.Duration(t.trouble.mute.Load()) }
 
 // noticeDelay learns of a pause from an alarm that is late. Whoever asks about trouble has a timer running.
 func (t *turns) noticeDelay() {

@@ -27,7 +27,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	t := s.turns
 	if frame == nil {
 		if socket.Ending() != host.Goodbye {
-			t.noteIfStuck(c)
+			t.noteIfStuck(c, true)
 		}
 		return
 	}

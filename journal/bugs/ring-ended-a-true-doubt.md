@@ -22,9 +22,11 @@
 
 | Case | Cause | Fix |
 | --- | --- | --- |
-| A filter drops all data, and passes bare TCP. The town closed on 105 punctual voters | A FIN and its acknowledgement have no data, so all devices answered | The dials of those who are kept out get stuck. One of those voids all answers since the last voter, and the doubt stands again |
+| A filter drops all data, and passes bare TCP. The town closed on 105 punctual voters | A FIN and its acknowledgement have no data, so all devices answered | One stuck dial voids all answers since the last voter, and the doubt stands again. That alone did not mend it, since here the door's kernel sees no lost packet, but only a connection that says nothing. So three such mute dials void the answers too |
 | A carrier fails whose voters share one address, and a few home lines answer. The town closed on 33 | The fix for proxies, above, did not ring shared addresses, and so missed their silence | They are rung. Their silence counts, and their answers do not |
+
+**Cost.** Three idle connections of a scanner undo a ring, and the town then waits as if it had none.
 
 **What is left.** A new leader does not know which doubts its predecessor's ring had ended. Two stuck dials then still mark the seal, but do not hold the doors.
 
-**Tests.** `simulation.TestAStuckDialBringsBackTheDoubtThatARingHasEnded` and `transport.TestTheSilenceOfVotersWhoShareAnAddressCounts`.
+**Tests.** `simulation.TestDialsThatComeToNothingBringBackTheDoubtThatARingHasEnded` and `transport.TestTheSilenceOfVotersWhoShareAnAddressCounts`.

@@ -157,6 +157,7 @@ type process struct {
 	troubled   time.Duration // when it started, or last resumed
 	turnedAway time.Duration // when its overload last cost a voter a dial
 	stuckDial  time.Duration
+	muteDial   time.Duration
 
 	linked    []*process                        // those it has exchanged messages with
 	callers   map[federation.ReplicaID]*process // the last to send it a message, for each replica
@@ -169,6 +170,14 @@ func (p *process) alive() bool { return p.machine.process == p }
 func (p *process) Troubled() time.Duration   { return max(p.troubled, p.turnedAway) }
 func (p *process) TurnedAway() time.Duration { return p.turnedAway }
 func (p *process) StuckDial() time.Duration  { return p.stuckDial }
+func (p *process) MuteDial() time.Duration   { return p.muteDial }
+
+// HearMuteDial has the machine find that a dial from timing.Unacked ago has said nothing.
+func (m *Machine) HearMuteDial() {
+	if p := m.process; p != nil {
+		p.muteDial = p.Now() - timing.Unacked
+	}
+}
 
 // StickDial has the machine find that a dial from timing.Unacked ago has got stuck before its join.
 func (m *Machine) StickDial() {

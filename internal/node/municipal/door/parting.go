@@ -20,7 +20,7 @@ type partings struct {
 
 	untold []loss // their packets stopped while there was no leader
 
-	stuckDial time.Duration // the last of which a leader has been told
+	stuckDial, muteDial time.Duration // the last of which a leader has been told
 }
 
 type loss struct {
@@ -88,8 +88,12 @@ func (d *Door) tellLosses() {
 
 // tellStuckDial tells of a voter whose packets have stopped before she could join, as they do on a way that loses all long ones.
 func (d *Door) tellStuckDial() {
-	if at := d.Host.StuckDial(); at != d.stuckDial && d.leader != replica.NoLeader {
-		d.stuckDial = at
-		d.Outbox.Add(d.leader, Note{Kind: Stuck, Body: Trouble{at, d.Host.Now()}.Encode(d.Host.Now())})
+	tell := func(kind Kind, at time.Duration, told *time.Duration) {
+		if at != *told && d.leader != replica.NoLeader {
+			*told = at
+			d.Outbox.Add(d.leader, Note{Kind: kind, Body: Trouble{at, d.Host.Now()}.Encode(d.Host.Now())})
+		}
 	}
+	tell(Stuck, d.Host.StuckDial(), &d.stuckDial)
+	tell(Mute, d.Host.MuteDial(), &d.muteDial)
 }

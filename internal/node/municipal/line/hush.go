@@ -19,7 +19,8 @@ type hush struct {
 	weight    int
 	ofStopped int  // the part of that which is owed to stopped packets
 	cutOff    bool // it is too sudden to be a mere report
-	stuck     bool // a dial has got stuck in it
+	stuck     bool // dials in it show that the way carries no data
+	mute      int  // how many have said nothing
 
 	refuted *refuted // by a ring, or nil
 }
@@ -60,16 +61,21 @@ func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 
 // takeStuck takes a door's word that a dial has got stuck, unless a voter has got through since. Nobody knows
 // whose it was, so it weighs no more than a dropout. But it shows that the short packets of a ring prove nothing.
-func (l *Line) takeStuck(body []byte) {
+//
+// A mute dial may be a scanner's, and weighs nothing. A few of them still void the ring, since a way that drops all data leaves no other trace.
+func (l *Line) takeStuck(note door.Note) {
 	h := &l.blackout.hush
-	if dial, err := door.ParseTrouble(body, l.Host.Now()); err != nil || dial.Began < h.since {
+	if dial, err := door.ParseTrouble(note.Body, l.Host.Now()); err != nil || dial.Began < h.since {
 		return
 	}
-	if h.weight-h.ofStopped < suspectHush {
+	if note.Kind == door.Mute {
+		h.mute++
+	} else if h.weight-h.ofStopped < suspectHush {
 		l.addToHush(suspectHush / 2)
 	}
-	h.stuck = true
-	l.takeBackAnswers()
+	if h.stuck = h.stuck || note.Kind == door.Stuck || h.mute >= fewestMissed; h.stuck {
+		l.takeBackAnswers()
+	}
 }
 
 func (l *Line) addToHush(weight int) {
