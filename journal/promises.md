@@ -273,6 +273,7 @@ A model that had not written the pace found both. It also read three of the repl
 | `voter.TestALaterVisitIsDatedFromCast` | An added question's earlier date came from the kept choices | The same join, from a wallet that has the first visit's try. It now begins at the opening | Not yet |
 | `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Not yet |
 | The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Not yet |
+| `transport.TestAProxyIsNotRungInPlaceOfItsVoters` | It demanded that a shared address be not rung, which [hid a failed carrier](bugs/ring-ended-a-true-doubt.md#two-more-ways) | As `TestAProxyDoesNotAnswerInPlaceOfItsVoters`, the same numbers once the answers have come | Not yet |
 | `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Not yet |
 
 ## A promise that the firm deadline has narrowed
