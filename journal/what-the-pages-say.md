@@ -18,13 +18,13 @@ A check code and a letter together show the choices. So "the voter can still get
 | --- | --- |
 | A random address within 127.0.0.0/8 | A stranger can listen on all of them at once |
 | A process that keeps the port after the program | It would outlive every run, and not a restart of the machine |
-| The tab leaves for an empty page when the program stops | It loses the last answer, and a tab that the browser has discarded never hears of the stop |
+| The tab leaves the port when the program stops | Kept, with its text, since a forced reload passes a service worker by. It is not enough, since a tab that the browser has discarded never hears of the stop |
 | A service worker that knows the secret in the address | A browser may send a request for that address while the worker starts, which gives the secret away |
-| **A service worker that knows a public key** | Chosen. [Its limits](bugs/reloaded-clerk-tab-gave-keys-away.md) are a forced reload, and the browser's daily look for a new worker |
+| **A service worker that knows a public key** | Chosen. [Its limits](bugs/reloaded-clerk-tab-gave-keys-away.md) are the entrance, and the browser's daily look for a new worker |
 
 ## The test of each fault
 
-The voter's are shards of `page.TestBrowser`.
+The voter's are shards of `page.TestBrowser`. Each but that of the mute WebSocket was seen to fail on the code before. The clerk's tests failed there too, but stopped early, so only the checks of 26, 33, 34 and the names were seen to fail.
 
 | No. | Fault | Shard | Not done |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ The voter's are shards of `page.TestBrowser`.
 | 22 | Three false texts | paper and late news; what stays on the device | The hours after last call are a stand-in |
 | 23 | A mistyped check code, and Enter | paper and late news |  |
 |  | A replica that lies | a lying replica | A full office is not asked |
-|  | A mute WebSocket | a mute WebSocket | Only among the long tests, and with no real proxy |
+|  | A mute WebSocket | a mute WebSocket | It is among the long tests |
 
 | No. | Fault | Test | Not done |
 | --- | --- | --- | --- |
@@ -54,5 +54,5 @@ The voter's are shards of `page.TestBrowser`.
 | 32 | A replacement's card | `TestAClerksDayInABrowser` |  |
 | 33 | Hopeless orders, and slips in a return | `TestAClerksDayInABrowser` | The test has one of two refusals, and three of six new slips |
 | 34 | Another language, and "Do not sign" | `TestAPaperBallotIsHandedOutOnce`, `TestAClerksDayInABrowser` | Another language still empties a form |
-|  | A frozen tab, and a reloaded one | `TestAClerksMishapsInABrowser` | [Not a forced reload](bugs/reloaded-clerk-tab-gave-keys-away.md) |
+|  | A frozen tab, and a reloaded one | `TestAClerksMishapsInABrowser` | [Not an old address a day later](bugs/reloaded-clerk-tab-gave-keys-away.md) |
 |  | Names that are joined or parted | `TestAClerksDayInABrowser` |  |

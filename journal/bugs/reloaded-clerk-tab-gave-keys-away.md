@@ -6,10 +6,10 @@
 
 **Cause.** A tab could not tell the program from another. It took any close of its WebSocket for the end, and after a reload none of its own script was left.
 
-**Fix.** Each run has a key, and signs challenges with it. A tab asks for that proof when its socket opens or closes, and before each form. A service worker asks for it before every address of the run is loaded, and otherwise shows that the program has stopped. The browser is told to keep the worker's script, or the stranger could replace it.
+**Fix.** Each run has a key, and signs challenges with it. A tab asks for that proof when its socket opens or closes, and before each form. Without the proof it moves, with its text, to a `blob:` address, from which no reload leads back. A service worker asks for it before every address of the run is loaded, and otherwise moves the tab in the same way. The browser is told to keep the worker's script, or the stranger could replace it.
 
-**Cost.** One more request on loopback for each page and form. Each run leaves a small service worker in the browser.
+**Cost.** One more request on loopback for each page and form. A tab of a program that has stopped keeps its text, and loses its colours. Each run leaves a small service worker in the browser.
 
-**What is left.** A browser passes a service worker by in a forced reload, as with Shift, and asks the port for a new worker once a day has passed. So a stranger still gets a tab that is force-reloaded, or reloaded twice more than a day after the page was last used. The address of the entrance is not covered either, since a later run may get the same port. These limits are from the specification of service workers, and were not tried.
+**What is left.** A browser asks the port for a new worker once a day has passed. So a stranger still gets whoever opens an old address twice, as from the history, more than a day later. That is from the specification of service workers, and was not tried. The address of the entrance is not covered either, since a later run may get the same port.
 
 **Test.** `clerkpage.TestAClerksMishapsInABrowser`, in Chromium only.

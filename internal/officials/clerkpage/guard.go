@@ -101,7 +101,7 @@ func (g guard) protect(next http.Handler) http.Handler {
 }
 
 // holdOpen keeps a tab's WebSocket open while the page runs. Once that ends, another user of the machine can take the port, so
-// the tab's script then asks for a proof, and without one removes its forms and links.
+// the tab's script then asks for a proof, and without one leaves the port.
 // A plain request would not do, since a browser allows a host only six.
 func (g guard) holdOpen(running context.Context, w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Origin") != "http://"+g.host {

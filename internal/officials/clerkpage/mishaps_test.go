@@ -81,6 +81,7 @@ func (h *hall) freezeTheTab() {
 // reloadAtAStranger has another program take the port, and answer everything with a page of its own.
 func (h *hall) reloadAtAStranger() {
 	h.until("navigator.serviceWorker.controller")
+	address := must.Get(chromedp.Run(h.ctx, chromedp.Evaluate[string]("location.href")))
 	h.stop()
 	var mu sync.Mutex
 	var asked []string
@@ -93,10 +94,21 @@ func (h *hall) reloadAtAStranger() {
 	listener := must.Get(net.Listen("tcp", h.page.host))
 	go func() { _ = stranger.Serve(listener) }() // it ends with an error
 	defer stranger.Close()
-	for _, way := range []string{"location.reload()", "location.reload()", "history.back()"} {
-		h.holds(fmt.Sprintf("window.old = true, setTimeout(() => %s)", way))
-		if h.until(`!window.old && document.readyState == "complete"`); !strings.Contains(h.text(), "The program has stopped") {
-			h.Fatalf("%s leads to:\n%s", way, h.text())
+	const settled = `!window.old && document.readyState == "complete" && (location.protocol != "http:" || document.body.innerText.includes("stranger"))`
+	h.until(settled)
+	h.says("left-the-port", "The program has stopped", "(0000104)")
+	for _, way := range []struct {
+		name string
+		take func()
+	}{
+		{"a forced reload", func() { must.Get(chromedp.Call(h.ctx, cdppage.Reload, cdppage.ReloadParams{IgnoreCache: new(true)})) }},
+		{"a tab that the browser brings back", func() { must.Get(chromedp.Call(h.ctx, cdppage.Navigate, cdppage.NavigateParams{URL: address})) }},
+		{"Back", func() { h.holds("setTimeout(() => history.back())") }},
+	} {
+		h.holds("window.old = true")
+		way.take()
+		if h.until(settled); strings.Contains(h.text(), "stranger") {
+			h.Fatalf("%s leads to the stranger's page", way.name)
 		}
 	}
 	mu.Lock()

@@ -12,13 +12,12 @@ function showBusy(busy) {
   document.getElementById("busy")?.replaceChildren(busy ? document.body.dataset.busy ?? "" : "");
 }
 
-/** Reports whether the program runs. If not, nothing may lead to its port. The text stays, since the clerk may not have read the last answer. */
+/** Reports whether the program runs. If not, the tab leaves its port. It takes the text along, since the clerk may not have read the last answer. */
 async function checkProgram() {
   if (await stillRuns(identity)) return true;
-  for (const way of document.querySelectorAll("form, nav, .button")) way.remove();
-  for (const link of document.querySelectorAll("a")) link.removeAttribute("href");
+  for (const way of document.querySelectorAll("form, nav, .button, #busy")) way.remove();
   part("stopped").hidden = false;
-  showBusy(false);
+  leavePort(document.body.innerText);
   return false;
 }
 

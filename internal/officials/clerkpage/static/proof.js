@@ -15,3 +15,11 @@ async function stillRuns(identity) {
   }
   return false;
 }
+
+/**
+ * Takes a tab off the port, to an address that only shows some text. Not even a forced reload leads back from there.
+ * @param {string} text
+ */
+function leavePort(text) {
+  location.replace(URL.createObjectURL(new Blob([text], { type: "text/plain; charset=utf-8" })));
+}

@@ -56,4 +56,4 @@ card.addEventListener("beforeinput", ({ inputType }) => {
   if (working || !card.value) part("overlap").hidden = !working;
 });
 
-addEventListener("beforeunload", (event) => unsent.length > 0 && event.preventDefault());
+addEventListener("beforeunload", (event) => unsent.length > 0 && card.isConnected && event.preventDefault());

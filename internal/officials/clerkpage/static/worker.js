@@ -10,6 +10,7 @@ addEventListener("activate", (event) => event.waitUntil(clients.claim()));
 addEventListener("fetch", (event) => {
   const { request } = event;
   if (request.mode !== "navigate" || request.method !== "GET") return; // the tab asks for the proof before it sends a form
-  const refusal = () => new Response(given.get("stopped"), { headers: { "Content-Type": "text/plain; charset=utf-8" } });
+  const words = JSON.stringify(given.get("stopped")).replaceAll("<", "\\u003c");
+  const refusal = () => new Response(`<!doctype html><script>(${leavePort})(${words})</script>`, { headers: { "Content-Type": "text/html; charset=utf-8" } });
   event.respondWith(stillRuns(identity).then((runs) => runs ? fetch(request) : refusal()));
 });
