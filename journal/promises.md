@@ -306,3 +306,8 @@ A model that had not written the pace found both. It also read three of the repl
 | `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Yes, by reading: it only waits longer before the withdrawal |
 | `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Yes: **looser** than the page needs. It also allowed the code in the browser's lasting storage, and now allows it only in the tab's |
 | `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Yes, by reading: stricter |
+| `page.TestBrowser`, "a second device" | It demanded that a reload loses the check code, and that the alarm comes unasked | That Finish loses it and a reload does not, and that the alarm comes on the voter's word | Not yet |
+| `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Not yet |
+| `clerkpage.TestAPaperBallotIsHandedOutOnce`, and each restart in those tests | They went on while the tab was still leaving the port | The same, once it has left | Not yet |
+| `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Not yet |
+| `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Not yet |

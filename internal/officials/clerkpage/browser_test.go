@@ -98,10 +98,14 @@ func (h *hall) writeKey(name string, key sig.PrivateKey, passphrase string) {
 	must.Do(setup.SetPassphrase(h.file(name), key, passphrase))
 }
 
+// offThePort holds once a tab has noticed that its program has stopped.
+const offThePort = `location.protocol == "blob:" && document.readyState == "complete"`
+
 // start starts the page, or starts it again, and enters it.
 func (h *hall) start() {
 	if h.stop != nil {
 		h.stop()
+		h.until(offThePort)
 	}
 	books := []string{h.file("deskbook.csv")}
 	h.page, h.stop = serve(h.T, Config{Client: h.client, Books: books, Timeout: time.Minute, KeyFile: h.file("desk.key"), Tray: &clerk.Tray{
@@ -289,10 +293,8 @@ func TestAPaperBallotIsHandedOutOnce(t *testing.T) {
 	// Whoever takes the port next must get no key from a tab that was left open.
 	signFirst(first+4, "paper")
 	h.stop()
-	for until := time.Now().Add(time.Minute); h.holds(`document.querySelector("form, a[href]")`); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(until) {
-			h.Fatal("a tab still leads to the port of a page that has stopped")
-		}
+	if h.until(offThePort); h.holds(`document.querySelector("form, a[href]")`) {
+		h.Fatal("a tab still leads to the port of a page that has stopped")
 	}
 	h.says("stopped", "The program has stopped")
 }
