@@ -59,6 +59,18 @@ func (m *Manifest) OfficialsCutoff(board *Board, last *Cutoff) *Cutoff {
 	return c
 }
 
+// ReplacedOfficials returns the keys that have lost their seats at an office, as far as the manifest has learned its cutoffs.
+func (m *Manifest) ReplacedOfficials(office int) (keys []sig.PublicKey) {
+	for _, c := range m.amended.load().cutoffs[office] {
+		if c.seated != nil {
+			for _, s := range c.seated.Successions {
+				keys = append(keys, s.Old)
+			}
+		}
+	}
+	return keys
+}
+
 // NeedsSealsCutoff reports whether an office's replaced keys are a majority, and its keys in force have yet to say what those have sealed.
 // They must say it again if they have left out one of the given seals, which keys that are now void have made since.
 func (m *Manifest) NeedsSealsCutoff(office int, seals ...merkle.Hash) bool {

@@ -349,3 +349,22 @@ func TestAFalseWithoutOrdersBarsNoTrueCorrection(t *testing.T) {
 		v.run(setUp(office, "true"))
 	}
 }
+
+// The organiser's folder has no record of the replacement, so only the last vote's offices can tell of it.
+func TestALaterVoteLearnsOfAReplacedOfficialFromTheLastOne(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	t.Cleanup(cores.Take())
+	v := &vote{shell: newShell(t), officials: readGuide(t, "officials.md")}
+	v.prepare(12 * time.Hour)
+	v.open()
+	v.handInRolls("/voters", "/plain-voters")
+	v.run("referendum keygen acting\nreferendum replace-official LV --old deputy.pub --new acting.pub" + twoKeys)
+	for _, earlier := range []string{"--replaces manifest --without-orders LV", "--follows manifest"} {
+		v.await("the refusal under "+earlier, func() bool {
+			v.run("rm -f officials.served manifest.amendments")
+			printed, _ := v.try(freezeAnew + "--key organiser.key --preview " + earlier)
+			return strings.Contains(printed, "LV: key 3 under \"officials\" in its entry was replaced in an earlier vote")
+		})
+	}
+}

@@ -54,6 +54,16 @@ func checkLost(ctx context.Context, old *federation.Manifest, offices []int) err
 	return correction.CheckLost(ctx, client, client.Status, offices)
 }
 
+// learnReplacedKeys asks the top office of a vote and its keepers for the amendments, since the file beside its manifest may be old or lost.
+// They may well be off.
+func learnReplacedKeys(ctx context.Context, old *federation.Manifest) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	client := remote.NewClient(old, remote.ClientConfig{Official: true})
+	defer client.Close()
+	client.LearnAmendments(ctx, append(old.KeeperOffices(old.Top), old.Top)...)
+}
+
 // readSequel finds out which questions of the last vote have a total, from its archive or else from its offices.
 // Those also say how long the others stay open.
 func readSequel(ctx context.Context, path string) (setup.Sequel, error) {
@@ -85,6 +95,7 @@ func (c *manifestFreezeCmd) Run(ctx context.Context) error {
 		if papers.Correction.Replaces, err = setup.ReadReplaced(c.Replaces); err != nil {
 			return err
 		}
+		learnReplacedKeys(ctx, papers.Correction.Replaces)
 	}
 	if c.Follows != "" {
 		if papers.Sequel, err = readSequel(ctx, c.Follows); err != nil {

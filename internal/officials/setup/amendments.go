@@ -163,9 +163,9 @@ func FirstInForce(m *federation.Manifest, folder string, replicas ...federation.
 		"give --secrets the file `secrets` in a directory that has a new key: rebuild and amend one if need be")
 }
 
-// checkKeys keeps a key that an amendment has replaced out of the manifest that corrects its vote.
-func (c Correction) checkKeys(offices []federation.DraftOffice) error {
-	old := c.Replaces
+// checkKeys keeps the keys that were replaced in a vote, of servers and of officials, out of the manifest that corrects or follows it.
+// That vote's amendments show both. The old manifest may be nil.
+func checkKeys(old *federation.Manifest, offices []federation.DraftOffice) error {
 	if old == nil {
 		return nil
 	}
@@ -178,8 +178,15 @@ func (c Correction) checkKeys(offices []federation.DraftOffice) error {
 			replaced[key] = replaced[key] || key != old.Replica(a.Server).Key
 		}
 	}
+	unseated := map[string]bool{}
+	for office := range old.Offices {
+		for _, key := range old.ReplacedOfficials(office) {
+			unseated[officialOf(old.Offices[office].ID, key)] = true
+		}
+	}
 	var faults []string
 	for _, o := range offices {
+		faults = append(faults, unseatedAmong(o.ID, o.Officials, unseated)...)
 		if slices.ContainsFunc(slices.Concat(o.Replicas, o.Doors), func(r federation.Replica) bool { return replaced[r.Key] }) {
 			faults = append(faults, fmt.Sprintf("the entry of %s has a key that an amendment has replaced: it must make a new one with `referendum office`", o.ID))
 		}

@@ -22,8 +22,8 @@ func amendedManifest(t *testing.T) (*federation.Manifest, string) {
 func TestNeitherACorrectionNorTheNextVoteHasAReplacedKey(t *testing.T) {
 	m, file := amendedManifest(t)
 	entries := []federation.DraftOffice{{ID: "M0", Replicas: m.Offices[0].Replicas}, {ID: "M1", Replicas: m.Offices[1].Replicas}}
-	wantError(t, Correction{Replaces: must.Get(ReadReplaced(file))}.checkKeys(entries), "M0 has a key that an amendment has replaced")
-	must.Do(Correction{Replaces: must.Get(ReadReplaced(file))}.checkKeys(entries[1:]))
+	wantError(t, checkKeys(must.Get(ReadReplaced(file)), entries), "M0 has a key that an amendment has replaced")
+	must.Do(checkKeys(must.Get(ReadReplaced(file)), entries[1:]))
 
 	last := newCeremony(t).files["TOP"].Entry
 	next := must.Get(Renew(filepath.Dir(last), filepath.Join(t.TempDir(), "next"))).Entry

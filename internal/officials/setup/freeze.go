@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,7 +63,7 @@ func Freeze(papers Papers, organiser sig.PrivateKey) (*Assembly, error) {
 	if err := papers.Correction.check(rolls.follows()); err != nil {
 		return nil, err
 	}
-	if err := papers.Correction.checkKeys(offices); err != nil {
+	if err := checkKeys(cmp.Or(papers.Correction.Replaces, papers.Sequel.Follows), offices); err != nil {
 		return nil, err
 	}
 	a := &Assembly{rolls: map[merkle.Hash]string{}, OnlinePercent: *p.SmallRolls.OnlinePercent}

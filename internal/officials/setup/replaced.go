@@ -46,13 +46,19 @@ func CheckNoneReplaced(m *federation.Manifest, folders ...string) error {
 	}
 	var faults []string
 	for i := range m.Offices {
-		for seat, key := range m.Offices[i].Officials {
-			if replaced[officialOf(m.Offices[i].ID, key)] {
-				faults = append(faults, fmt.Sprintf("%s: key %d under \"officials\" in its entry was replaced in an earlier vote, so the office runs `secrets renew` with an --official for each present one", m.Offices[i].ID, seat+1))
-			}
-		}
+		faults = append(faults, unseatedAmong(m.Offices[i].ID, m.Offices[i].Officials, replaced)...)
 	}
 	return listFaults(faults)
+}
+
+// unseatedAmong returns a fault for each of an office's officials who is in a set of replaced ones, by [officialOf].
+func unseatedAmong(id string, officials []sig.PublicKey, replaced map[string]bool) (faults []string) {
+	for seat, key := range officials {
+		if replaced[officialOf(id, key)] {
+			faults = append(faults, fmt.Sprintf("%s: key %d under \"officials\" in its entry was replaced in an earlier vote, so the office runs `secrets renew` with an --official for each present one", id, seat+1))
+		}
+	}
+	return faults
 }
 
 // checkNotReplaced refuses a key that the record in one of some folders has as that of an office's replaced official.
