@@ -142,6 +142,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [paper-returns](paper-returns.md) | How counts of paper roll up, their floor, and the certificate | Current |
 | [shared-box-split](shared-box-split.md) | How an audit checks the towns of a shared box without learning who lives where | Current |
 | [stamps](stamps.md) | How an audit tells that a replaced official signed in time | Current |
+| [one-liar-or-one-key](one-liar-or-one-key.md) | What became of each bug that takes one liar or a stolen key | Current |
 | [undecided](undecided.md) | Outcomes that dropped ballots could turn, plurality, and a needless tie-break | Current |
 | [named-towns](named-towns.md) | Why a seal names its withdrawn and interrupted towns | Current |
 | [counter-proposal](counter-proposal.md) | Three questions with one outcome | Current |

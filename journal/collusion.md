@@ -14,7 +14,7 @@ Up to 0.9.0 these were filed as trust assumptions. They are now [known issues](.
 | *withheld-amendment* | A voter talks only to her office and the page's server. If neither tells her, she gets the very bytes of a vote without that amendment |
 | *two-stand-ins* | [Any one backup must give the count](bugs/recover-acts-twice.md) |
 | *leaked-secrets-stay*, for ballots that are cast | They are encrypted for good under a key of which the thief has one part |
-| *replaced-key-comes-back* | With its records gone, `freeze` has the very files of a federation that replaced nobody |
+| *replaced-key-comes-back* | With its records gone, `freeze` has the very files of a federation that replaced nobody. It has since been [told to ask the last vote](bugs/replaced-key-comes-back.md) |
 | *one-matter-asked-twice* | Both totals must be exact and public, and no program can tell that two texts mean the same. To refuse all questions for overlapping classes would refuse an ordinary voting day |
 | *reinstated-ballot-is-dropped* | This argument was wrong, and the bug is [fixed](bugs/reinstated-ballot-is-dropped.md). Only the office's log orders a ballot and a cancellation. A lying majority can publish the log of an honest office at which the ballot came first. Her device hears only the office, so it signs and gets the same bytes in both cases |
 | *called-off-run-counts* | The followers get the same signed run whether or not the leader has told its voters that it is void, so they must log it in both cases. A device could keep an unconfirmed void to itself, but the ballot would count all the same |

@@ -219,6 +219,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader left out keepers that only it could not reach](leader-left-out-running-keepers.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
 - [A leader that could open no new connection stalled its town](leader-that-cannot-dial.md)
+- [A lying leader can serve nobody, and then close](leader-withholds-service.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
 - [Leads about bad input and sizes](leads-of-guards-and-stress.md)
 - [What was tried against the bugs that take a liar](leads-of-liars.md)
@@ -418,8 +419,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
 - [Repeated moves after a correction gave a second vote](repeated-moves-gave-a-second-vote.md)
 - [A repeated command denied what the first had done](repeated-orders-were-denied.md)
+- [The next vote could name a replaced key](replaced-key-comes-back.md)
 - [Two replaced keys could still sign a seal](replaced-keys-sign-a-seal.md)
 - [A replaced official's key could still amend a server](replaced-official-amends-a-server.md)
+- [A town that nobody can reach takes a replaced official's order](replaced-official-has-help.md)
 - [Two replacements overwrote what the old majority had just saved](replacements-overwrite-a-running-majority.md)
 - [A replica had to be restarted by hand, or could not be stopped](replica-needs-an-operator.md)
 - [A poll book or `letters.csv` that was saved again meant something else](resaved-files.md)
@@ -531,6 +534,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Two desks admitted two residents with one spare](two-desks-admit-with-one-spare.md)
 - [Two lost keepers could not be left out one after the other](two-keepers-cannot-be-left-out-in-turn.md)
 - [A sound address of two lines was refused as stray quotation marks](two-line-address-refused.md)
+- [Two replaced keys can still sign a receipt](two-old-keys.md)
 - [Two fixes to the desk refused honest clerks](two-regressions-at-the-desk.md)
 - [Two requests for a new key had the same date](two-requests-in-one-second.md)
 - [Two slow devices of one voter ousted each other until the close](two-slow-devices-oust-each-other.md)
