@@ -64,4 +64,4 @@ Eight of 500 towns closed a second question 9 to 41 s late. In each, twenty liar
 
 ## A trickle behind a lull
 
-This is open. With 8 s after last call, a narrow link can first show as a lull. The office then takes all who trickle in during the way back for voters who return from that lull, and closes on the rest with no mark. In the simulator that left out 137 of 160. Until the doors shut, both runs give the same bytes, and `TestStragglersAddNoSecondWayBack` demands that close. With the default times the trickle outlasts the way back, and is seen. It is a case of *outage-without-a-trace*.
+This is open. With 8 s after last call, a narrow link can first show as a lull. The office then takes all who trickle in during the way back for voters who return from that lull, and closes on the rest with no mark. In the simulator that left out 137 of 160. Until the doors shut, both runs give the same bytes, and `TestStragglersAddNoSecondWayBack` demands that close. With the default times the trickle outlasts the way back, and is seen. It is a case of *outage-without-a-trace*, and `TestATrickleBehindALullIsServedOrMarksTheSeal` is marked. The [eleven voters](guestbook.md) whom a town at full size told *unheard* under a clean seal would fit it too, but nothing is left of that run by which to tell.

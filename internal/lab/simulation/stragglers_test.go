@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 )
 
@@ -20,9 +21,6 @@ func trickle(t *testing.T, lastCall, overtime time.Duration) *simulation.Simulat
 		cuts[v] = new(1)
 		s.After(townLastCall+time.Duration(i)*sec-s.Now(), func() { *cuts[v] = 0 })
 	}
-	for at := townLastCall - 5*sec; at < townCloses-sec; at += sec / 2 { // so no lull shows
-		arriving(s, at, 20*time.Millisecond)
-	}
 	s.WrapSession = func(v *simulation.Voter, session simulation.Session) simulation.Session {
 		if cuts[v] == nil {
 			return session
@@ -32,10 +30,18 @@ func trickle(t *testing.T, lastCall, overtime time.Duration) *simulation.Simulat
 	return s
 }
 
+// hideTheLull has voters on another network get through around last call.
+func hideTheLull(s *simulation.Simulation) {
+	for at := townLastCall - 5*sec; at < townCloses-sec; at += sec / 2 {
+		arriving(s, at, 20*time.Millisecond)
+	}
+}
+
 // No door has dropped a dial, so the office has only its voters' word that it could not take them all.
 func TestAnOfficeThatStopsOnATrickleSaysThatItCouldNotCount(t *testing.T) {
 	t.Parallel()
 	s := trickle(t, time.Minute, time.Minute)
+	hideTheLull(s)
 	s.Pass(townLastCall + 2*time.Minute + 3*sec)
 	if seal := s.Seal(leaf, 0); seal.Uncounted == 0 {
 		t.Errorf("%d are counted, and the seal has cut-short %d, and nobody uncounted", seal.Tokens, seal.CutShort)
@@ -46,9 +52,21 @@ func TestAnOfficeThatStopsOnATrickleSaysThatItCouldNotCount(t *testing.T) {
 func TestAReportThatRunsOutDoesNotExplainATrickle(t *testing.T) {
 	t.Parallel()
 	s := trickle(t, townMixing.LastCall, 3*time.Minute)
+	hideTheLull(s)
 	s.Pass(5 * sec)
 	follower := (s.Leader(leaf).ID.Replica + 1) % 3
 	s.Offices[leaf][follower].Overload = dropsDials
 	s.Pass(townCloses + 3*time.Minute)
 	expectSaved(t, s, s.Voters)
+}
+
+// The office takes all who come within a way back for the voters of that lull.
+func TestATrickleBehindALullIsServedOrMarksTheSeal(t *testing.T) {
+	known.Bug(t, "outage-without-a-trace", `only \d+ of 160 are counted, and the seal has no mark`)
+	t.Parallel()
+	s := trickle(t, townMixing.LastCall, 3*time.Minute)
+	s.Pass(townCloses + 3*time.Minute + 3*sec)
+	if seal := s.Seal(leaf, 0); saved(s) < len(s.Voters) && !seal.IsMarked() {
+		t.Errorf("only %d of %d are counted, and the seal has no mark", saved(s), len(s.Voters))
+	}
 }
