@@ -10,7 +10,7 @@ After 0.11.0 a model went through these, with an attempt at each as time allowed
 | *reloaded-clerk-tab-gives-keys-away* | [Fixed](bugs/reloaded-clerk-tab-gave-keys-away.md) | |
 | *check-goes-to-the-same-server*, *one-host-has-both-secrets* | [Fixed](bugs/only-a-note-kept-secrets-apart.md), unless waived | |
 | *replaced-key-comes-back* | [Fixed in part](bugs/replaced-key-comes-back.md) | It remains if the last vote has neither an archive nor a running office |
-| *town-keeps-its-codes*, *two-stand-ins* | [Narrowed](audited-closing.md) by the end of *false-closing* | No attempt of their own |
+| *town-keeps-its-codes*, *two-stand-ins* | Not attempted | The end of *false-closing* [leaves the first as it was](audited-closing.md#what-is-left-of-two-other-bugs), and narrows the second |
 | *replaced-official-has-help* | [Two attempts failed](bugs/replaced-official-has-help.md) | One changes nothing. The other stops a town's desk and returns while its parent is down |
 | *two-old-keys* | [An attempt failed](bugs/two-old-keys.md) | A lying town could disown true receipts |
 | *leader-withholds-service* | [Two attempts failed](bugs/leader-withholds-service.md) | One delays 145 of 500 honest closes. The other lets one voter hold a town open |
