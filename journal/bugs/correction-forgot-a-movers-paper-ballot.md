@@ -8,6 +8,6 @@
 
 **Fix.** A town follows a resident's way back unless another town has admitted her and so answers for her. Its `left-out.csv` then says that she is on paper elsewhere, and `admit --new` refuses her.
 
-**Cost.** Such a resident cannot get the ballots of the corrected vote's other questions, unless she is reinstated before the withdrawal. To keep her on the roll of A would allow that, but the import would then refuse every list from which a dead mover has been removed.
+**Cost.** Such a resident cannot get the ballots of the corrected vote's other questions, unless she is reinstated before the withdrawal. To keep her on the roll of A would allow that, but the import would then refuse every list from which a dead mover has been removed. That cost [was a bug of its own](correction-shut-out-a-cancelled-mover.md).
 
 **Test.** `correction.TestAMoversPaperBallotFollowsHerIntoACorrection`.

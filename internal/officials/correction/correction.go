@@ -144,7 +144,11 @@ func (t *tracer) follow(ctx context.Context, office int, row clerk.Row, fate res
 	m, l, person := t.Manifest(), t.lettersOf(ctx, office), residents.Person{ID: row.ID, Name: row.Name}
 	switch move, left := l.moves[row.Key]; {
 	case fate == residents.OnPaper: // of one who has come back, only the row with the first ballot
-		ballots, doubt := t.ballots(ctx, row, t.journey(ctx, office, row.Key))
+		stays := t.journey(ctx, office, row.Key)
+		for _, s := range stays[1:] {
+			earlier.MovedTo[person] = append(earlier.MovedTo[person], homes(&m.Offices[s.office])...)
+		}
+		ballots, doubt := t.ballots(ctx, row, stays)
 		if earlier.Owed[person] = ballots.Words(); doubt != nil {
 			earlier.Doubts[person] = doubt.Error()
 			earlier.Notes = append(earlier.Notes, fmt.Sprintf("Resident %v gets no ballot that the silent office can have given. The poll book says: %s", person, strings.Join(earlier.Owed[person], " ")))

@@ -85,7 +85,7 @@ func (t *tracer) fateOf(ctx context.Context, office int, credential sig.PublicKe
 	l, fate := t.lettersOf(ctx, office), residents.KeepsLetter
 	credential = l.first(credential)
 	switch cause := l.ended[credential]; {
-	case l.hasPaper(credential) && !t.endsInLoss(ctx, t.journey(ctx, office, credential)): // that ballot is counted here
+	case l.hasPaper(credential): // that ballot is counted here, whatever has become of her since
 		fate = residents.OnPaper
 	case t.hasMovedOn(ctx, l, credential): // her next office answers for her
 		return residents.LeftOut, nil

@@ -67,8 +67,15 @@ func TestAMoversPaperBallotFollowsHerIntoACorrection(t *testing.T) {
 	}
 	died := journey(0)
 	died[2].Cancellations = append(died[2].Cancellations, record.Cancellation{Credential: key(2, 1), Cause: record.Died})
-	if fate, _ := (&tracer{died, map[int]*letters{}}).fateOf(t.Context(), 0, key(0, 0)); fate != out {
-		t.Errorf("she has died at her last town, and her fate at the first is %v", fate)
+	first, earlier := &tracer{died, map[int]*letters{}}, residents.Earlier{Owed: map[residents.Person][]string{}, MovedTo: map[residents.Person][]string{}}
+	fate, _ := first.fateOf(t.Context(), 0, key(0, 0))
+	first.follow(t.Context(), 0, clerk.Row{Key: key(0, 0)}, fate, &earlier)
+	row := clerk.Row{Key: paperKey, Owed: strings.Join(earlier.Owed[residents.Person{}], " ")}
+	if fate != paper || row.Ballots().Ended != record.Died {
+		t.Errorf("her last town has cancelled her. At the first, which has her ballot and could undo that, her fate is %v and her row says %q", fate, row.Owed)
+	}
+	if got := fmt.Sprint(earlier.MovedTo[residents.Person{}]); got != fmt.Sprint([]string{federation.FoldID("M1"), federation.FoldID("M2")}) {
+		t.Errorf("a register may have her at %s", got)
 	}
 	if fate, _ := (&tracer{died, map[int]*letters{}}).fateOf(t.Context(), 2, key(2, 0)); fate != elsewhere {
 		t.Errorf("her last town could admit her anew, since her fate there is %v", fate)
@@ -127,7 +134,7 @@ func TestAMoverWhoComesBackIsOwedNoSecondBallot(t *testing.T) {
 		},
 		1: {Cancellations: []record.Cancellation{{Credential: away, Cause: record.Moved}}, Admissions: arrival(away, first, 0)},
 	}, map[int]*letters{}}
-	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{{}: residents.OnPaper}, Owed: map[residents.Person][]string{}}
+	earlier := residents.Earlier{Fates: map[residents.Person]residents.Fate{{}: residents.OnPaper}, Owed: map[residents.Person][]string{}, MovedTo: map[residents.Person][]string{}}
 	for _, key := range []sig.PublicKey{first, back} {
 		tracer.follow(t.Context(), 0, clerk.Row{Key: key}, must.Get(tracer.fateOf(t.Context(), 0, key)), &earlier)
 	}

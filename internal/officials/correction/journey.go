@@ -27,12 +27,6 @@ func (t *tracer) journey(ctx context.Context, office int, credential sig.PublicK
 	return stays
 }
 
-// endsInLoss reports whether the resident has moved, and the last office has cancelled them as dead or for another cause.
-func (t *tracer) endsInLoss(ctx context.Context, stays []stay) bool {
-	last := stays[len(stays)-1]
-	return len(stays) > 1 && t.lettersOf(ctx, last.office).ended[last.letter].CanBeUndone()
-}
-
 // ballots returns what a resident has had along a journey, and in earlier votes. An office that does not answer may have given one for each of its questions.
 func (t *tracer) ballots(ctx context.Context, row clerk.Row, stays []stay) (b clerk.Ballots, doubt error) {
 	m, b := t.Manifest(), row.Ballots()
@@ -54,11 +48,12 @@ func (t *tracer) ballots(ctx context.Context, row clerk.Row, stays []stay) (b cl
 		if l.err != nil {
 			doubt = fmt.Errorf("the resident has moved to %s, which does not say whether it gave them a paper ballot (%w)", o.ID, l.err)
 		}
-	}
-	if cause, ordered := t.lettersOf(ctx, stays[0].office).ended[stays[0].letter]; cause.CanBeUndone() {
-		b.Ended = cause
-	} else if ordered {
-		b.Ended = ""
+		// The last order along the way decides whether she still has a vote.
+		if cause, ordered := l.ended[s.letter]; cause.CanBeUndone() {
+			b.Ended = cause
+		} else if ordered {
+			b.Ended = ""
+		}
 	}
 	return b, doubt
 }

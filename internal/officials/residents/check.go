@@ -201,6 +201,7 @@ func (s *scan) take(r row, visit func(resident, row) error) error {
 		s.summary.Joined.add(r.line)
 	}
 	person := s.resident(r)
+	person = s.carrier.bringBack(person)
 	if problem := s.carrier.meet(person, r.line); problem != "" {
 		s.report(Fault{r.line, problem})
 	}

@@ -52,7 +52,7 @@ type Earlier struct {
 	Doubts map[Person]string
 	// Owed has for each who stays on paper the words of the poll book on which ballots they have had, here or where they have moved.
 	Owed map[Person][]string
-	// MovedTo has for each who has left the folded ids of the places that may have admitted them, and then decide on their letter.
+	// MovedTo has for each who has left the folded ids of the places that may have admitted them. Those decide on their letter, unless they stay on paper here.
 	MovedTo map[Person][]string
 	// Notes tell the officials what is left to do for those who stay on another office's roll.
 	Notes []string
@@ -65,7 +65,8 @@ type Earlier struct {
 // resident only by id and name together, and refuses a list in which one may have got another of either.
 type carrier struct {
 	Earlier
-	office string // folded
+	officeID string
+	office   string // folded
 
 	ended      []Person // sorted
 	endedIDs   map[string]Person
@@ -78,7 +79,7 @@ type carrier struct {
 
 func newCarrier(earlier Earlier, office string) *carrier {
 	c := &carrier{
-		Earlier: earlier, office: federation.FoldID(office),
+		Earlier: earlier, officeID: office, office: federation.FoldID(office),
 		endedIDs: map[string]Person{}, endedNames: map[string]bool{}, found: map[Person]bool{}, namesakes: map[string]int{},
 		movedOn: map[Person]bool{}, retyped: People{},
 	}
@@ -101,16 +102,35 @@ func (c *carrier) leavesOut(r resident) bool {
 	return c.Fates[personOf(r)].leavesRoll() && (c.isOwn(r) || !c.movedOn[personOf(r)])
 }
 
+// whoIs returns the resident of a line. Another office's line may write a cancelled resident in any way.
+func (c *carrier) whoIs(r resident) Person {
+	person := personOf(r)
+	if _, known := c.Fates[person]; !known && !c.isOwn(r) {
+		if cancelled, isRetyped := c.retyped.Find(person); isRetyped {
+			return cancelled
+		}
+	}
+	return person
+}
+
+// bringBack makes the line of a mover at her new place a line of this office, if this one has her paper ballot.
+func (c *carrier) bringBack(r resident) resident {
+	if len(c.MovedTo) == 0 {
+		return r
+	}
+	if person := c.whoIs(r); c.Fates[person] == OnPaper && slices.Contains(c.MovedTo[person], federation.FoldID(r[columnOffice])) {
+		r[columnID], r[columnName], r[columnOffice] = person.ID, person.Name, c.officeID
+	}
+	return r
+}
+
 // meet notes a line of the list, and says what is wrong with it, if anything.
 func (c *carrier) meet(r resident, line int) (problem string) {
 	if len(c.Rolls) == 0 {
 		return ""
 	}
-	person, own := personOf(r), c.isOwn(r)
+	person, own := c.whoIs(r), c.isOwn(r)
 	cancelled, isRetyped := c.retyped.Find(person)
-	if _, known := c.Fates[person]; !known && !own && isRetyped { // another office's line may write her in any way
-		person = cancelled
-	}
 	fate, known := c.Fates[person]
 	holder, idEnded := c.endedIDs[person.ID]
 	switch {

@@ -67,6 +67,17 @@ func TestOneRegisterMayListAMoverOnlyWhereSheWent(t *testing.T) {
 	}
 }
 
+func TestAMoverStaysWithHerPaperBallotWhereverOneRegisterHasHer(t *testing.T) {
+	cy := Person{"03", "Cy"}
+	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, cy: OnPaper}, MovedTo: map[Person][]string{cy: {federation.FoldID("B")}}}
+	for lines, good := range map[string]bool{"03,Cy,A": true, "03,Cy,B": true, "3,CY,B": true, "03,Cy,C": false, "03,Cy,A\n3,Cy,B": false, "": false} {
+		list := List{Reader: strings.NewReader("id,name,office\n01,Ada,A\n" + lines), Office: "A", Earlier: earlier, Fault: func(Fault) {}}
+		if summary, err := Import(t.Context(), list, 0, filepath.Join(t.TempDir(), "voters")); (err == nil) != good || good && summary.Paper != 1 {
+			t.Errorf("with %q: %+v, %v", lines, summary, err)
+		}
+	}
+}
+
 func TestTheNextCorrectionKnowsWhoIsOnPaperElsewhere(t *testing.T) {
 	cy, di, dir := Person{"03", "Cy"}, Person{"04", "Di"}, filepath.Join(t.TempDir(), "voters")
 	earlier := Earlier{Rolls: []merkle.Hash{{1}}, Fates: map[Person]Fate{{"01", "Ada"}: KeepsLetter, cy: PaperElsewhere, di: LeftOut}}
