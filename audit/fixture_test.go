@@ -32,6 +32,10 @@ const (
 var testFederation = sync.OnceValue(func() *federationtest.Federation { return federationWith(federation.DefaultMixing()) })
 
 func federationWith(mixing federation.Mixing) *federationtest.Federation {
+	return federationUnder(federation.Version, mixing)
+}
+
+func federationUnder(version int, mixing federation.Mixing) *federationtest.Federation {
 	mixing.Largest = federation.MaxBatch
 	mixing.Floor = federation.MinFloor
 	return federationtest.New(federationtest.Spec{
@@ -42,6 +46,7 @@ func federationWith(mixing federation.Mixing) *federationtest.Federation {
 		},
 		Referenda: []federation.DraftReferendum{{ID: "federal"}, {ID: "local", District: "TOWN"}},
 		Mixing:    mixing,
+		Version:   version,
 	})
 }
 

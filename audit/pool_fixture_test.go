@@ -137,7 +137,11 @@ func archiveDir(t *testing.T, name string) string {
 
 // archive writes an honest archive to the disk, with the forgery over it.
 func (f *poolForgery) archive(t *testing.T, name string, n *publictest.Network, honest files) *audit.Archive {
-	dir, forged := archiveDir(t, name), maps.Clone(honest)
+	return f.archiveIn(archiveDir(t, name), n, honest)
+}
+
+func (f *poolForgery) archiveIn(dir string, n *publictest.Network, honest files) *audit.Archive {
+	forged := maps.Clone(honest)
 	f.publish(n, forged)
 	forged["offices/TOWN/keys"] = recordtest.KeySet(n.Federation, town).Encode()
 	for name, body := range forged {

@@ -8,6 +8,7 @@ import (
 
 	"referendum/api"
 	"referendum/audit"
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/server/public/publictest"
 	"referendum/lodging"
@@ -189,6 +190,39 @@ func TestAuditorsAndMembersJudgeEachPool(t *testing.T) {
 				wantFindings(t, report, "invalid: office TOWN, referendum local"+c.finding)
 			}
 			wantFate(t, archive, inTiles, f.Receipt(member, member), c.fate)
+		})
+	}
+}
+
+// Before manifest 7 a token alone tells ballots apart, so only the first of two that share one may count.
+func TestAnOlderVoteCountsOneBallotOfASharedToken(t *testing.T) {
+	t.Parallel()
+	older := federationUnder(federation.LineageVersion, poolFederation().Manifest.Mixing)
+	n := voteOf(t, older)
+	honest := load(t, download(t, n.Client()))
+	const twice = "invalid: office TOWN, referendum local, entry *: the token is counted twice"
+	for name, c := range map[string]struct {
+		forge    func(*poolForgery)
+		findings []string
+	}{
+		"the second left out": {afterFirst(func(f *poolForgery) {
+			f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3))
+			f.dropLast(3)
+			f.entries[21].Batch.Earlier = []shuffle.RunID{f.entries[0].Batch.Run}
+		}), nil},
+		"both counted": {afterFirst(func(f *poolForgery) { f.mix(f.Lodgements(20, 20), f.sharingToken(40, 3)) }), []string{twice}},
+		"one on each path": {func(f *poolForgery) {
+			r := play(older, town, 100, 22, 1)
+			again, _ := record.Lodge(f.Lane, f.Credential(40), r.Seats[1].Secrets[local], 0)
+			f.add(r)
+			f.mix(f.Lodgements(0, 20))
+			f.mix(append(f.Lodgements(20, 20), again))
+		}, []string{twice}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &poolForgery{Pool: recordtest.NewPool(older, town, local), opened: lodging.Opened{}}
+			c.forge(f)
+			wantFindings(t, recount(t, f.archiveIn(t.TempDir(), n, honest)), c.findings...)
 		})
 	}
 }

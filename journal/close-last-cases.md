@@ -1,6 +1,6 @@
 # What is left of the close, and why
 
-The close had six open wrong answers, and some needless marks. This page has the arguments for those that we could not mend, and the attempts that failed. The fixes are in [bugs](bugs/README.md): [the deadline](bugs/one-straggler-voided-a-deadline.md), [a wallet's tries](bugs/join-left-out-the-wallets-tries.md), [a trickle](bugs/trickle-got-the-weaker-mark.md), [slow clocks](bugs/slow-clocks-and-few-keepers.md), and [two signs that reached no seal](bugs/signs-that-reached-no-seal.md). Nobody else has checked the arguments yet.
+The close had six open wrong answers, and some needless marks. This page has the arguments for those that we could not mend, and the attempts that failed. The fixes are in [bugs](bugs/README.md): [the deadline](bugs/one-straggler-voided-a-deadline.md), [a wallet's tries](bugs/join-left-out-the-wallets-tries.md), [a trickle](bugs/trickle-got-the-weaker-mark.md), [slow clocks](bugs/slow-clocks-and-few-keepers.md), and [two signs that reached no seal](bugs/signs-that-reached-no-seal.md). A model that had not written them [has judged two of the arguments](#a-check-of-these-arguments).
 
 ## A second device under a firm deadline
 
@@ -65,3 +65,9 @@ Eight of 500 towns closed a second question 9 to 41 s late. In each, twenty liar
 ## A trickle behind a lull
 
 This is open. With 8 s after last call, a narrow link can first show as a lull. The office then takes all who trickle in during the way back for voters who return from that lull, and closes on the rest with no mark. In the simulator that left out 137 of 160. Until the doors shut, both runs give the same bytes, and `TestStragglersAddNoSecondWayBack` demands that close. With the default times the trickle outlasts the way back, and is seen. It is a case of *outage-without-a-trace*, and `TestATrickleBehindALullIsServedOrMarksTheSeal` is marked. The [eleven voters](guestbook.md) whom a town at full size told *unheard* under a clean seal would fit it too, but nothing is left of that run by which to tell.
+
+## A check of these arguments
+
+**The voter at a door that is cut off is a limit.** The other servers get the same input as if that replica were dead, and it may never come back. So no wait decides it, and she was given no ticket.
+
+**The second device and the clock that is set stay bugs.** The two runs are the same for today's programs. But each has a way out that was named and not built: her own word, which the office already takes from her device, and a steady clock. So each has a marked test.

@@ -260,21 +260,21 @@ A model that had not written the pace found both. It also read three of the repl
 | The simulator's `checkShare`, and the `forger` of `liar_closing_test.go` | A forged closing without a true log gets no share any more, so the tests of second and early sums would have passed with those rules broken | A holder that so much as begins to audit a second or an early closing fails them | Yes, by reading: stricter. Every share still counts, and an audit does too |
 | `TestHoldersOpenNoFalseClosing` | It was marked | The same, unmarked. It counts only real shares, as before | Yes, by reading: the same demand |
 | `recovery.TestNoSecondSumIsDecrypted`, `TestOfficialsInTwoPlacesDecryptNoSecondSum` and `TestASealIsAwaitedOnASlowLine` | Their closings had no log behind them | The same, of closings with true runs | Yes, by reading: as strict. Their helper fails if the audit does, so no refusal can pass for that of a second sum |
-| `record.TestBothPathsAddUpToOneTotalAndShareTheirTokens` | Under manifest 7 [a lodged ballot may share a token](bugs/accomplice-takes-the-token-first.md) | The same, under manifest 6 | Not yet |
-| `TestVerifyCallsNoBallotOnesOwnThatIsNot` | The same | All that it did, under manifest 6. Under manifest 7 the victim's own ballot must count | Not yet |
-| The cases of `audit/pool_test.go` with a shared token, in both recounts | The same | Those that drop a ballot, or count it twice, now have a cheat lodge the very same ballot. Another choice under one token must count, and a log that drops it fails | Not yet |
+| `record.TestBothPathsAddUpToOneTotalAndShareTheirTokens` | Under manifest 7 [a lodged ballot may share a token](bugs/accomplice-takes-the-token-first.md) | The same, under manifest 6 | Yes, by reading: the same under manifest 6 |
+| `TestVerifyCallsNoBallotOnesOwnThatIsNot` | The same | All that it did, under manifest 6. Under manifest 7 the victim's own ballot must count | Yes, by reading: as strict |
+| The cases of `audit/pool_test.go` with a shared token, in both recounts | The same | Those that drop a ballot, or count it twice, now have a cheat lodge the very same ballot. Another choice under one token must count, and a log that drops it fails | Yes: right for manifest 7, but **looser** for older votes, whose lodged ballots no audit was then shown to count once. `TestAnOlderVoteCountsOneBallotOfASharedToken` has three of the old cases under manifest 6, for the first recount only |
 
 ### Tests that were replaced during the last work on the close
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet` | It had a town serve by slow clocks, which [counts latecomers](bugs/slow-clocks-and-few-keepers.md), and wanted the seal 5 s after they were set | As `TestATownThatStartsWithSlowClocksAndFewKeepersCountsNoLatecomer`: the same voters saved, latecomers who come *before* the clocks are set refused, an alarm, and a clean seal one way back after, with one to three keepers | Not yet |
-| The straggler's case in `line/testdata/deadline.txt` | It demanded that one straggler [void a deadline](bugs/one-straggler-voided-a-deadline.md) | That one does not, that three do, and that the seal lists them | Not yet |
-| `voter.TestALaterVisitIsDatedFromCast` | An added question's earlier date came from the kept choices | The same join, from a wallet that has the first visit's try. It now begins at the opening | Not yet |
-| `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Not yet |
-| The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Not yet |
-| `transport.TestAProxyIsNotRungInPlaceOfItsVoters` | It demanded that a shared address be not rung, which [hid a failed carrier](bugs/ring-ended-a-true-doubt.md#two-more-ways) | As `TestAProxyDoesNotAnswerInPlaceOfItsVoters`, the same numbers once the answers have come | Not yet |
-| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Not yet |
+| `TestATownThatStartsWithSlowClocksClosesOnceTheyAreSet` | It had a town serve by slow clocks, which [counts latecomers](bugs/slow-clocks-and-few-keepers.md), and wanted the seal 5 s after they were set | As `TestATownThatStartsWithSlowClocksAndFewKeepersCountsNoLatecomer`: the same voters saved, latecomers who come *before* the clocks are set refused, an alarm, and a clean seal one way back after, with one to three keepers | Yes, by reading: stricter on latecomers. The seal may come 30 s after the clocks are set in place of 5 s, which is the wait that the fix costs |
+| The straggler's case in `line/testdata/deadline.txt` | It demanded that one straggler [void a deadline](bugs/one-straggler-voided-a-deadline.md) | That one does not, that three do, and that the seal lists them | Yes, by reading: rightly reversed, and it also demands the listing and a failover |
+| `voter.TestALaterVisitIsDatedFromCast` | An added question's earlier date came from the kept choices | The same join, from a wallet that has the first visit's try. It now begins at the opening | Yes, by reading: the same join. The test now writes that try into the wallet itself, so it no longer shows that a first visit does |
+| `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Yes: stricter than before, but telling the doors of the proxy **hides a loss**. Without that line, seeds 24, 49 and 107 of 200 lose 5 to 8 punctual voters under a seal with no mark, although one voter had shown the outage. That is the first case of *outage-without-a-trace*, behind a proxy that the door does not know |
+| The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Yes, by reading: stricter on marks, and **looser** on waits, by exactly the one that the guarantees allow. Every other excuse is still off with these times |
+| `transport.TestAProxyIsNotRungInPlaceOfItsVoters` | It demanded that a shared address be not rung, which [hid a failed carrier](bugs/ring-ended-a-true-doubt.md#two-more-ways) | As `TestAProxyDoesNotAnswerInPlaceOfItsVoters`, the same numbers once the answers have come | Yes, by reading: the same numbers |
+| `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Yes: it has that case again |
 
 ## A promise that the firm deadline has narrowed
 
@@ -298,6 +298,7 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestATownSealsAlthoughFewHaveLodgedBehindABatchThatItMustCutAgain` | It was marked | It is the first case of `TestATownThatHasLostEntriesSealsAllThatItCanMix`, which also audits the seal and checks the receipts | Yes, by reading: stricter, with the same numbers |
 | The mark of `TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost` | It named an accepted loss, and the test gives no order | The test is unchanged, and still fails. Its mark is *unnoticed-loss-stops-the-seal* | Yes: only the name changed |
 | The planted bug *a close that lists only whom its leader names* | Its line has moved to `pool.go` | The same | Yes, by reading: the same fault |
+
 ### Tests that changed with what the pages say
 
 | Test | Why it was wrong | What it demands now | Checked by another |
@@ -306,8 +307,10 @@ A model that had not written the pace found both. It also read three of the repl
 | `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Yes, by reading: it only waits longer before the withdrawal |
 | `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Yes: **looser** than the page needs. It also allowed the code in the browser's lasting storage, and now allows it only in the tab's |
 | `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Yes, by reading: stricter |
-| `page.TestBrowser`, "a second device" | It demanded that a reload loses the check code, and that the alarm comes unasked | That Finish loses it and a reload does not, and that the alarm comes on the voter's word | Not yet |
-| `page.TestBrowser`, "a withdrawn vote" | The voter who was about to cast could now learn of the withdrawal first | The same, once her first replica has been seconded | Not yet |
-| `clerkpage.TestAPaperBallotIsHandedOutOnce`, and each restart in those tests | They went on while the tab was still leaving the port | The same, once it has left | Not yet |
-| `keepsNothing` in the same tests | It allowed a tab no note at all | It allows a check code only while that is on the screen | Not yet |
-| `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Not yet |
+| `clerkpage.TestAPaperBallotIsHandedOutOnce`, and each restart in those tests | They went on while the tab was still leaving the port | The same, once it has left | Yes, by reading: the same demand. It waits two minutes in place of one, as the other steps do |
+
+### A test that changed with a cancelled mover
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `correction.TestAMoversPaperBallotFollowsHerIntoACorrection` | It demanded that the town which has her ballot leave her off its roll once her last town has cancelled her, which is [the bug](bugs/correction-shut-out-a-cancelled-mover.md) | That she stays on paper there, and that her row has the cancellation, which bars every further ballot. Its other demands are the same | Not yet |

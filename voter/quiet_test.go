@@ -254,3 +254,17 @@ func TestAFoyerWhoseEnquiriesAreDroppedAsksEverLess(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoterIsSoonBackAfterHalfAMinuteWithoutALeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "voters-come-back-late", "after the outage")
+	var longest time.Duration
+	for seed := range byte(20) {
+		w := wait{trouble: hasNoLeader, ends: 30 * time.Second, dead: -1, lastCall: defaultLastCall, seed: seed}
+		_, _, joined := w.play(time.Hour)
+		longest = max(longest, joined-w.ends)
+	}
+	if longest > 3*time.Second {
+		t.Errorf("a voter joined %v after the outage", longest)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"referendum/federation/federationtest"
 	"referendum/internal/base/figure"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/server/public/publictest"
 	"referendum/internal/web/results"
 	"referendum/record"
@@ -260,6 +261,23 @@ func TestAnOnlineExtensionMovesEveryDeadlineThatItPasses(t *testing.T) {
 			return strings.Contains(s.Words, words) && s.At.Equal(extended.Add(-n.Manifest.Mixing.LastCall))
 		}) {
 			t.Errorf("%s says %v", office, lines)
+		}
+	}
+}
+
+func TestAPaperDeadlineThatHasMovedEverywhereIsToldToAll(t *testing.T) {
+	known.Bug(t, "district-keeps-its-paper-deadline", "gives another deadline")
+	spec, closes := federationtest.Flat(40, 40), time.Now().Add(time.Hour).Truncate(time.Minute)
+	spec.Referenda = []federation.DraftReferendum{{
+		ID: "rail", Opens: closes.Add(-2 * time.Hour), Closes: closes, PaperCloses: closes.Add(2 * time.Hour), Deadlines: federation.Deadlines{PaperDeadline: closes.Add(time.Hour)},
+	}}
+	n, extended := publictest.Start(t, federationtest.New(spec)), closes.Add(5*time.Hour)
+	for _, office := range []string{"TOP", "M0", "M1"} {
+		say(n, office, api.ReferendumStatus{PaperCloses: extended})
+	}
+	for _, line := range read(t, n, "TOP", results.Alone).News.Lines {
+		if strings.Contains(line.Words, "must be handed in by") && !line.At.Equal(extended.Add(-time.Hour)) {
+			t.Errorf("the district gives another deadline than all its towns: %v", line)
 		}
 	}
 }
