@@ -310,8 +310,18 @@ A model that had not written the pace found both. It also read three of the repl
 | `clerkpage.TestAClerksDayInABrowser` | It waited for a new page after each scan, and followed "Do not sign" as a link | The same verdicts on a page that stays, and that the figures are kept | Yes, by reading: stricter |
 | `clerkpage.TestAPaperBallotIsHandedOutOnce`, and each restart in those tests | They went on while the tab was still leaving the port | The same, once it has left | Yes, by reading: the same demand. It waits two minutes in place of one, as the other steps do |
 
-### A test that changed with a cancelled mover
+### Tests that changed with a cancelled mover, and with held ballots
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | `correction.TestAMoversPaperBallotFollowsHerIntoACorrection` | It demanded that the town which has her ballot leave her off its roll once her last town has cancelled her, which is [the bug](bugs/correction-shut-out-a-cancelled-mover.md) | That she stays on paper there, and that her row has the cancellation, which bars every further ballot. Its other demands are the same | Not yet |
+| `TestLodgeAndVerify` | It demanded status 4 of a `vote` that had no time to ask, which is [the bug](bugs/commands-misjudged-a-held-ballot.md) | Status 3 there, with the wallet's state still printed, and status 4 once the office answers | Not yet |
+
+### Tests that were made stricter
+
+| Test | What it lacked | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `TestCalmRushes` | It only logged, and needed a flag | No mark, and a close on time | No need: nothing was taken out |
+| The scenario *room-meets-a-failover* | It passed whether or not a room opened | That the room holds back a tenth of the voters. In one run it held 4,999 of 5,810 | No need |
+
+Two doubts led to no change. *restore-unnoticed* still reaches its state with six keepers: in one run the restored town fetched entries 17 to 28 just as two keepers came back without them. And the margin of 0.4 s in `TestNoFaultOfTheBillboardCostsAVote` is simulated time, the same to the nanosecond in two runs. It belongs to the check that the room held somebody past the closing time, and the close itself has 7 s to spare.

@@ -58,3 +58,16 @@ func TestTheListOfQuestionsTellsOfAHeldBallot(t *testing.T) {
 		t.Errorf("after the close she is told: %s", printed)
 	}
 }
+
+func TestOnlyHerOfficeCanSayThatABallotIsStillHeld(t *testing.T) {
+	long.Only(t)
+	f := livetest.StartVillage(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
+	_, vote := commandsOf(t, f, t.TempDir())
+	ann := f.Resident()
+	vote(exitHeld, ann, "ann", "rail=yes")
+	vote(exitHeld, ann, "ann")
+	for replica := range f.Manifest.Offices[livetest.Home].Replicas {
+		f.Kill(federation.ReplicaID{Office: livetest.Home, Replica: replica})
+	}
+	vote(exitNotKnown, ann, "ann", "--timeout", "1s")
+}

@@ -31,7 +31,10 @@ func TestLodgeAndVerify(t *testing.T) {
 		t.Errorf("her choices outlive their answer, or her file does not say that it is held: %v", err)
 	}
 	vote(exitHeld, ann, "ann", "rail=no")
-	vote(exitHeld, ann, "ann", "--timeout", "1ns")
+	vote(exitHeld, ann, "ann")
+	if printed := printedBy(t, func() { vote(exitNotKnown, ann, "ann", "--timeout", "1ns") }); !strings.Contains(printed, "rail: held") {
+		t.Errorf("from her wallet alone, she is told: %s", printed)
+	}
 	vote(exitNo, ann, "her other device", "rail=no")
 	exits(exitNotKnown, "verify", in("ann.receipts"))
 	vote(exitHeld, bob, "bob", "rail=no")

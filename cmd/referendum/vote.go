@@ -133,11 +133,23 @@ func voteAndAsk(ctx context.Context, config voter.Config, store voter.Store) ([]
 	if recheck.IsDue(results) {
 		enquiry, unheard := voter.Enquire(ctx, config, transport)
 		enquiry.Overrule(results)
-		if (unheard != nil || enquiry.Unseconded) && slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Saved }) {
-			fmt.Fprintln(os.Stderr, "Too few of your office's servers have answered to say whether the vote still stands.")
+		if unheard != nil || enquiry.Unseconded {
+			doubt(config, results)
 		}
 	}
 	return results, err
+}
+
+// doubt is for results of which no majority has said that the vote still stands. Without a choice, only the wallet calls a ballot held.
+func doubt(config voter.Config, results []voter.Result) {
+	for i, r := range results {
+		if _, chosen := config.Choices[r.Referendum]; r.State == voter.Held && !chosen {
+			results[i].Unconfirmed = true
+		}
+	}
+	if slices.ContainsFunc(results, func(r voter.Result) bool { return r.State == voter.Saved }) {
+		fmt.Fprintln(os.Stderr, "Too few of your office's servers have answered to say whether the vote still stands.")
+	}
 }
 
 // gatherChoices moves the choices of the vote command behind its flags, since the parser takes them only in one piece.
@@ -282,7 +294,7 @@ func (c *voteCmd) conclude(config voter.Config, results []voter.Result, kept boo
 		case result.State == voter.NotKnown && errors.Is(result.Err, voter.ErrOldVote):
 			verdict = exitError{"not known: only the release that ran this vote gives that receipt", exitNotKnown}
 		case result.State == voter.Held && result.Unconfirmed:
-			verdict = exitError{"your office has not said that it still holds your ballot: your choices are kept, so run the command again", exitNotKnown}
+			verdict = exitError{"your office has not said that it still holds your ballot: run the command again", exitNotKnown}
 		case result.State == voter.NotKnown:
 			verdict = exitError{"not known yet: run the same command again to find out, even after the close", exitNotKnown}
 		case result.State == voter.Saved || result.State == voter.Held || verdict != nil:

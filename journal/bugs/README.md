@@ -65,6 +65,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
 - [A correction forgot the paper ballot of a mover whom her new town had cancelled](correction-forgot-a-movers-paper-ballot.md)
 - [A correction shut out a mover who was cancelled by mistake](correction-shut-out-a-cancelled-mover.md)
+- [Two commands misjudged a held ballot](commands-misjudged-a-held-ballot.md)
 - [Paper ballots that nobody should get, or count yet](correction-hands-out-barred-paper.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)

@@ -10,6 +10,6 @@
 
 **Cost.** None. A briefing already told anybody which credentials have held ballots.
 
-**What is left.** A ballot that is cast between the last look and the order's entry in the log is withdrawn unannounced. `list not-voted` still names residents whose ballots are held.
+**What is left.** A ballot that is cast between the last look and the order's entry in the log is withdrawn unannounced.
 
 **Test.** `clerkpage.TestAClerksMishapsInABrowser`.

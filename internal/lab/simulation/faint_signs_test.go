@@ -296,19 +296,16 @@ func TestABusyTownThatStopsDeadWaitsForItsVoters(t *testing.T) {
 	}
 }
 
-var (
-	ordinaryEvenings = flag.Bool("ordinary-evenings", false, "play TestCalmRushes")
-	lostDials        = flag.Float64("lost-dials", 0, "the share of visits in TestCalmRushes whose first dial goes unanswered")
-)
+var lostDials = flag.Float64("lost-dials", 0, "the share of visits in TestCalmRushes whose first dial goes unanswered")
 
-// TestCalmRushes is a measurement of journal/faint-signs.md. Its voters are those of scenarios/rush.json, with 8 s after last call.
+// The voters are those of scenarios/rush.json, with 8 s after last call. Their dropouts must cause neither a mark nor a late close.
 func TestCalmRushes(t *testing.T) {
-	if !*ordinaryEvenings {
-		t.Skip("it needs -ordinary-evenings")
-	}
+	t.Parallel()
 	closeSeeds.Each(t, func(t *testing.T, seed uint64) {
 		s, comers := calmRush(t, seed)
-		t.Logf("RUSH seed=%d voters=%d marked=%t late=%v %v", seed, comers, s.Seal(leaf, 0).IsMarked(), closedAfter(s, townCloses), s.Seal(leaf, 0).Evening.Since(federationtest.Opens))
+		if seal, late := s.Seal(leaf, 0), closedAfter(s, townCloses); seal.IsMarked() || late > 0 {
+			t.Errorf("with %d voters the close is %v late, marked: %t, and lists %v", comers, late, seal.IsMarked(), seal.Evening.Since(federationtest.Opens))
+		}
 	})
 }
 

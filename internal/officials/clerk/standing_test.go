@@ -107,3 +107,13 @@ func TestThePollBookKeepsWhatIsOwedUnchanged(t *testing.T) {
 		t.Error("a changed poll book is taken")
 	}
 }
+
+func TestAResidentWhoseBallotIsHeldIsNotListedAsNotVoted(t *testing.T) {
+	s := Standing{Held: []string{"rail"}}
+	if must.Get(s.part("rail").On(NotVoted)) || !must.Get(s.part("park").On(NotVoted)) {
+		t.Errorf("her parts are %s and %s", s.part("rail"), s.part("park"))
+	}
+	if s.NotServed = s.Held; s.part("rail") != NotServed {
+		t.Errorf("once her ballot is dropped, her part is %s", s.part("rail"))
+	}
+}

@@ -33,6 +33,8 @@ const (
 	// NoVote is on no list: the referendum is not put to the resident at this office.
 	NoVote Part = "no-vote"
 
+	// held is on no list either: the resident has cast a ballot, which is not saved yet.
+	held Part = "held"
 	// keptOutUncounted is KeptOut, at an office that takes all its non-voters as not served.
 	keptOutUncounted Part = "kept-out-uncounted"
 	// somePaper is a vote on paper, at an office that does not say for which referenda.
@@ -239,6 +241,8 @@ func (s *Standing) part(referendum string) Part {
 		return Part(cause)
 	case slices.Contains(s.NotServed, referendum):
 		return NotServed
+	case slices.Contains(s.Held, referendum):
+		return held
 	}
 	return NotVoted
 }
