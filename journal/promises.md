@@ -325,3 +325,9 @@ A model that had not written the pace found both. It also read three of the repl
 | The scenario *room-meets-a-failover* | It passed whether or not a room opened | That the room holds back a tenth of the voters. In one run it held 4,999 of 5,810 | No need |
 
 Two doubts led to no change. *restore-unnoticed* still reaches its state with six keepers: in one run the restored town fetched entries 17 to 28 just as two keepers came back without them. And the margin of 0.4 s in `TestNoFaultOfTheBillboardCostsAVote` is simulated time, the same to the nanosecond in two runs. It belongs to the check that the room held somebody past the closing time, and the close itself has 7 s to spare.
+
+### Two planted bugs that the holders' audit hid
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `simulation.TestPlantedBugsAreCaught`, "a token counted twice" and "a token counted in two batches" | Their patches no longer fitted, and a holder now refuses such a log before any seal shows it | The same words from the same tests, with the holders' audit switched off by the same patch | Not yet |

@@ -8,6 +8,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Abstentions won a plurality](abstentions-won-a-plurality.md)
 - [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
 - [A town that had accepted a loss could not seal](accepted-loss-stopped-the-seal.md)
+- [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
@@ -72,6 +73,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A correction gave a second ballot, or took questions from paper voters](correction-misjudges-what-is-owed.md)
 - [A correction put a mover on two rolls, or kept a dead one](correction-puts-a-mover-on-two-rolls.md)
 - [A correction refused a register that had a mover at her new town](correction-refuses-a-mover-of-one-register.md)
+- [A correction shut out a mover who was cancelled by mistake](correction-shut-out-a-cancelled-mover.md)
 - [A correction took all questions from a resident who had paper for one](correction-takes-the-other-questions.md)
 - [A corrected manifest undid every order](correction-undoes-orders.md)
 - [Five more faults of corrections, and one of returns](corrections-met-mergers-and-shared-boxes.md)
@@ -140,8 +142,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [A lying town could have any sum decrypted](false-closing.md)
-- [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
-- [A lying leader could log a withdrawn ballot again](withdrawn-ballot-is-logged-again.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)
@@ -212,6 +212,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`leave-out` did not say that a loss after the online close leaves no mark](late-loss-had-no-mark.md)
 - [Late news of a held ballot ended another vote](late-news-ended-another-vote.md)
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
+- [Late signatures of a list of batches stopped a replica](late-signatures-stopped-a-replica.md)
 - [A withdrawal that became known after the total was certified as carried](late-withdrawal-was-certified.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
@@ -581,6 +582,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A rebuilt keeper stayed empty](wiped-keeper-stays-empty.md)
 - [A withdrawal after the online close shut the desks, and left no trace](withdrawal-after-the-online-close.md)
 - [The page gave false reasons for a ballot that officials had withdrawn](withdrawn-ballot-got-false-words.md)
+- [A lying leader could log a withdrawn ballot again](withdrawn-ballot-is-logged-again.md)
 - [A withdrawn ballot stayed "not known yet" for ever](withdrawn-ballot-never-known.md)
 - [A reinstated voter chose no, and her withdrawn yes was counted](withdrawn-choice-cast-again.md)
 - [A withdrawn town blocked the certificate](withdrawn-town-blocked-the-certificate.md)

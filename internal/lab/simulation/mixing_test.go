@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -186,6 +187,28 @@ func TestALastMixWaitsForTwoHoldersThatAreAwayAndSaysSo(t *testing.T) {
 	leaveOutEverywhere(t, s, 2) // the town and its last keeper could both be on old disks
 	expectPoolSealedWithin(t, s, 5*time.Second)
 	each(s.Offices[2], (*world.Machine).Start)
+	expectSaved(t, s, s.Voters)
+}
+
+func TestSignaturesOfTheBatchListMayComeAfterTheLastMix(t *testing.T) {
+	t.Parallel()
+	s, asked := newPoolVote(t), 0
+	s.Pass(5 * time.Second)
+	holdersAreSlow := true
+	s.Drop = func(e world.Event) bool {
+		if e.Message == host.KindCosign && bytes.Contains(e.Body, []byte(record.PurposeBatchList)) {
+			asked++
+			return true
+		}
+		return holdersAreSlow && e.Message == host.KindToHolder
+	}
+	passUntil(s, heldCloses+5*time.Second)
+	holdersAreSlow = false
+	if expectPoolSealedWithin(t, s, 5*time.Second); asked == 0 {
+		t.Fatal("nobody asked for the list's signatures")
+	}
+	s.Drop = nil
+	s.Pass(5 * time.Second)
 	expectSaved(t, s, s.Voters)
 }
 

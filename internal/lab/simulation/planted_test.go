@@ -79,11 +79,16 @@ var plantedBugs = []struct {
 	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
 		ballotboxDir + "issue.go", "b.spent[voter] |= federation.Lane(lane)", "if BUG { return }; @",
 	}}},
+	// Only a holder that gives its share without an audit lets either of these two reach a seal.
 	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
-		{"record/intake.go", "return markOf(x.Token()) == markOf(y.Token())", "@ && !BUG"},
+		{"record/intake.go", "return isRepeat", "@ && !BUG"},
+		{"audit/closed.go", "	if s.fault != nil {", "if BUG { return nil }; @"},
+		{"audit/closed.go", "	if err := cmp.Or(", "if BUG { return nil }; @"},
 	}},
 	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), []patch{
-		{"record/intake.go", "b.tokens.Has(x.Token())", "@ && !BUG"},
+		{"record/intake.go", "b.tokens.Has(identity(x))", "@ && !BUG"},
+		{"audit/closed.go", "	if s.fault != nil {", "if BUG { return nil }; @"},
+		{"audit/closed.go", "	if err := cmp.Or(", "if BUG { return nil }; @"},
 	}},
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{

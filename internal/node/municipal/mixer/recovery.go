@@ -17,14 +17,16 @@ import (
 
 // signList has a majority sign the list of a closed lane. Each replica that finds the lane stuck signs the same one.
 func (x *Mixer) signList(q *queue) {
-	switch {
+	switch list := q.list; {
 	case q.listed == nil:
 		x.makeList(q)
-	case q.list != nil && q.list.Signatures == nil:
-		x.Cosign.Ask(record.PurposeBatchList, q.list.Body(), func(s federation.Statement) {
-			signed := *q.list // somebody may be reading the other
-			signed.Signatures = s.Signatures
-			q.list = &signed
+	case list != nil && list.Signatures == nil:
+		x.Cosign.Ask(record.PurposeBatchList, list.Body(), func(s federation.Statement) {
+			if q.list == list { // a mix or an accepted loss may have ended it since
+				signed := *list // somebody may be reading the other
+				signed.Signatures = s.Signatures
+				q.list = &signed
+			}
 		})
 	}
 }
