@@ -5,7 +5,7 @@ Models that had not written the code made these. They are a record, and CI does 
 | Here | What it is |
 | --- | --- |
 | [finds](finds) | One folder for each bug that was found after 0.11.0. Its page has the promise, the steps and the cause, as of the commit at which it was found |
-| [open.patch](open.patch) | What that harness needs for today's program: it reads manifest 7, and a plurality names its blank options |
+| [open.patch](open.patch) | What that harness needs for today's program: it reads manifest 7, a plurality names its blank options, and a plan gives the two waivers that its one-machine federations need |
 | [fixed.patch](fixed.patch) | What the scripts of the bugs of 0.9.0 and 0.10.0 need: [the orders that an office now waits for](../two-copies-at-every-size.md#older-scripts-that-now-need-an-order) |
 | [reworded-question.patch](reworded-question.patch) | What one script of 0.9.0 needs, since a correction must [state a reworded question's fate](../bugs/new-question-passed-for-a-misprint.md) |
 | [false-doubles.py](false-doubles.py) | What [a comparison of all rolls](../bugs/two-towns-give-two-letters.md) would refuse. It needs no harness |
