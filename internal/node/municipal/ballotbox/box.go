@@ -49,8 +49,9 @@ type Box struct {
 	upgraded bool // a run has been issued since release 0.7.0
 	verdicts []record.Outcome
 
-	freshFromLoss bool
-	lost          map[int]federation.Lanes // by place on the roll: spent by a batch that was given up
+	freshFromLoss   bool
+	lost            map[int]federation.Lanes           // by place on the roll: spent by a batch that was given up
+	lostCredentials map[sig.PublicKey]federation.Lanes // all that such batches spend, also those of other rolls
 
 	pools   []pool                   // one for each lane
 	held    map[int]federation.Lanes // by place on the roll
@@ -94,7 +95,8 @@ func New(m *federation.Manifest, office int, roll *federation.Roll, secret [32]b
 		manifest: m, office: office, roll: roll, gateway: sig.NewExchange(secret),
 		spent: make([]federation.Lanes, roll.Len()), cheats: map[int]bool{}, listed: map[int]federation.Lanes{},
 		runs: map[shuffle.RunID]*Run{}, trusted: map[shuffle.RunID]*finding{},
-		held: map[int]federation.Lanes{}, lost: map[int]federation.Lanes{}, waiters: waiters{byPlace: map[int][]Waiter{}},
+		held: map[int]federation.Lanes{}, waiters: waiters{byPlace: map[int][]Waiter{}},
+		lost: map[int]federation.Lanes{}, lostCredentials: map[sig.PublicKey]federation.Lanes{},
 	}
 	for _, referendum := range b.own().Referenda {
 		b.lanes = append(b.lanes, record.NewBox(m, office, referendum))

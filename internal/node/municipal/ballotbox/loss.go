@@ -77,24 +77,20 @@ func (b *Box) checkLostBatch(r *wire.Reader) *lostBatch {
 	return &lostBatch{lane, keys.BatchID(cut.Batch), cut}
 }
 
-// judgeLostBatch gives an effect with the places on the roll that are given up, which are none if the batch is cut again.
+// judgeLostBatch gives an effect with the credentials that are given up, which are none if the batch is cut again.
 func (b *Box) judgeLostBatch(x *lostBatch) []byte {
 	if x == nil || !b.LogsLostBatches() || !b.MayLackBatches(x.lane) || slices.Contains(b.SettledBatches(x.lane), x.id) {
 		return nil
 	}
-	var places []int
+	var givenUp []sig.PublicKey
 	switch {
 	case !b.wouldCut(x.lane, x.Batch):
-		for _, credential := range x.Spends() {
-			if place, onRoll := b.roll.Index(credential); onRoll {
-				places = append(places, place)
-			}
-		}
+		givenUp = x.Spends()
 	case len(x.Batch.Members) != b.manifest.Mixing.Batch:
 		return nil // only a close makes such a batch, and will do so again
 	}
 	effect := wire.AppendU8(head(kindLostBatch, shuffle.RunID{}, 0), x.lane)
-	return wire.AppendList(append(effect, x.id[:]...), places, wire.AppendU32)
+	return wire.AppendList(append(effect, x.id[:]...), givenUp, func(b []byte, k sig.PublicKey) []byte { return append(b, k[:]...) })
 }
 
 // wouldCut reports whether a batch consists of the oldest lodgements that are in no sure cut.
@@ -115,15 +111,17 @@ func (b *Box) applyLostBatch(r *wire.Reader) Event {
 	var id sig.Digest
 	lane := r.U8()
 	r.Fill(id[:])
-	places, p := wire.ReadList(r, 2*lodging.MaxBatch, (*wire.Reader).U32), &b.pools[lane]
+	givenUp := wire.ReadList(r, 2*lodging.MaxBatch, func(r *wire.Reader) (k sig.PublicKey) {
+		r.Fill(k[:])
+		return k
+	})
 	if b.closed.Has(lane) {
 		b.takeBackLastCut(lane)
 	}
-	if len(places) == 0 {
+	if len(givenUp) == 0 {
 		b.cutOff(lane, b.manifest.Mixing.Batch)
 	} else {
-		p.givenUp = append(p.givenUp, id)
-		b.giveUp(lane, places)
+		b.giveUp(lane, id, givenUp)
 	}
 	b.holdTheRest(lane)
 	if b.closed.Has(lane) {
@@ -139,22 +137,43 @@ func (b *Box) takeBackLastCut(lane int) {
 	p.cuts, p.uncut, p.doubtful = p.cuts[:len(p.cuts)-1], slices.Clone(p.doubtful.lodgers), nil
 }
 
-// giveUp takes the lodgements of some places on the roll out of the pool, and lets none of them have another.
-func (b *Box) giveUp(lane int, places []int) {
-	p := &b.pools[lane]
-	for _, place := range places {
-		if i := slices.IndexFunc(p.uncut, func(g lodger) bool { return g.voter == place }); i >= 0 {
-			if !b.held[place].Has(lane) {
-				p.saved--
-			}
-			p.uncut, p.standings[place] = slices.Delete(p.uncut, i, i+1), 0
-			b.release(place, lane)
-		} else if b.spent[place].Has(lane) { // it has voted again since an earlier loss
-			continue
+// giveUp keeps out of a lane every letter that the recorders would take for a member of a batch.
+// They go by the credentials that it spends, which can be of another town's roll.
+func (b *Box) giveUp(lane int, id sig.Digest, spends []sig.PublicKey) {
+	b.pools[lane].givenUp = append(b.pools[lane].givenUp, id)
+	for _, credential := range spends {
+		b.lostCredentials[credential] |= federation.Lane(lane)
+		if place, onRoll := b.roll.Index(credential); onRoll {
+			b.forfeit(place, lane)
 		}
-		b.spent[place] |= federation.Lane(lane)
-		b.lost[place] |= federation.Lane(lane)
 	}
+	for place := range b.orders.issued {
+		b.forfeitSpare(place)
+	}
+}
+
+// forfeitSpare is for a letter of the reserve that takes the place of a credential which was given up.
+// Officials can issue one while the office waits for its recorders, or later for a move whose first admission was lost.
+func (b *Box) forfeitSpare(place int) {
+	for lane := range b.lostCredentials[b.orders.issued[place].Replacement().Lost].All() {
+		b.forfeit(place, lane)
+	}
+}
+
+// forfeit takes the lodgement of a place on the roll out of the pool, and lets that place have no other.
+func (b *Box) forfeit(place, lane int) {
+	p := &b.pools[lane]
+	if i := slices.IndexFunc(p.uncut, func(g lodger) bool { return g.voter == place }); i >= 0 {
+		if !b.held[place].Has(lane) {
+			p.saved--
+		}
+		p.uncut, p.standings[place] = slices.Delete(p.uncut, i, i+1), 0
+		b.release(place, lane)
+	} else if b.spent[place].Has(lane) { // it has voted again since an earlier loss
+		return
+	}
+	b.spent[place] |= federation.Lane(lane)
+	b.lost[place] |= federation.Lane(lane)
 }
 
 // holdTheRest takes back the positions of fewer than a floor of lodgements, by a docket of its own.

@@ -3,22 +3,28 @@ package ballotbox
 import (
 	"testing"
 
+	"referendum/federation"
 	"referendum/internal/node/replica"
 	"referendum/lodging"
 	"referendum/record"
 	"referendum/record/recordtest"
+	"referendum/sig"
 )
 
 // lostEntry returns the entry of a batch of the first voters in lane 0, which so many replicas have signed.
 func lostEntry(size, signers int) []byte {
+	return lostEntryOf(new(firstDevices()[0])[:size], nil, signers)
+}
+
+func lostEntryOf(members []Lodgement, replacements map[sig.PublicKey]federation.Replacement, signers int) []byte {
 	f, lane := poolTown(), poolKeys().Lane(0)
 	var lodgements []lodging.Lodgement
-	for _, g := range new(firstDevices()[0])[:size] {
+	for _, g := range members {
 		lodgements = append(lodgements, g.Lodgement)
 	}
 	batch, _ := lodging.NewBatch(0, lodgements)
 	signed := f.Majority(0, record.PurposeCut, record.CutBody(lane, batch))
-	return LostBatchEntry(record.ShowCut(poolKeys(), record.NewCut(lane, batch, f.Rolls[0], nil, signed.Signatures[:signers])))
+	return LostBatchEntry(record.ShowCut(poolKeys(), record.NewCut(lane, batch, f.Rolls[0], replacements, signed.Signatures[:signers])))
 }
 
 func (l *log) acceptLoss() {
@@ -94,4 +100,36 @@ func TestAMemberOfABatchThatIsGivenUpCanVoteOnlyOnPaper(t *testing.T) {
 	if _, isTold := l.standing(1, 0); isTold || !l.PaperIn(0).Has(0) {
 		t.Errorf("one still has a standing, or the other has paper only in %b", l.PaperIn(0))
 	}
+}
+
+// Recorders would refuse the batch of such a letter, and the town could never seal.
+func TestNoLetterOfTheReserveStandsForOneThatIsGivenUp(t *testing.T) {
+	const spare = poolRoll
+	f, desk := poolTown(), recordtest.NewDesk(poolTown(), 0, 0)
+	expectForfeited := func(t *testing.T, l *log) {
+		t.Helper()
+		l.add(LodgeEntry([]Lodgement{lodgementOf(0, spare, 0, 0), lodgementOf(0, spare, 1, 0)}))
+		l.expectPool(0, Pool{})
+		l.expectPool(1, Pool{Held: 1})
+		l.add(OrderEntry(desk.Delegation()))
+		if l.add(OrderEntry(desk.RegistrationFor([]int{0}, spare))); !l.PaperIn(spare).Has(0) {
+			t.Error("its resident cannot vote on paper either")
+		}
+	}
+	t.Run("a letter is replaced before the batch is logged", func(t *testing.T) {
+		l := newLogOf(t, newPoolBox)
+		l.acceptLoss()
+		l.add(OrderEntry(desk.Replacement(0, spare)))
+		l.add(lostEntry(poolBatch, 2))
+		expectForfeited(t, l)
+	})
+	t.Run("a mover is admitted again afterwards", func(t *testing.T) {
+		l, departure := newLogOf(t, newPoolBox), &record.Departure{From: 1, To: 0, Credential: f.Rolls[1].Key(0)}
+		members := append([]Lodgement{lodgementOf(0, spare+1, 0, 0)}, new(firstDevices()[0])[:poolBatch-1]...)
+		firstLetter := map[sig.PublicKey]federation.Replacement{f.Rolls[0].Key(spare + 1): desk.Admission(spare+1, departure).Replacement()}
+		l.acceptLoss()
+		l.add(lostEntryOf(members, firstLetter, 2))
+		l.add(OrderEntry(desk.Admission(spare, departure)))
+		expectForfeited(t, l)
+	})
 }

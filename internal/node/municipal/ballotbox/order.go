@@ -278,6 +278,7 @@ func (b *Box) remember(order *record.Order) {
 	}
 	if spare, issues := order.Issues(); issues {
 		o.issued[b.placeOf(spare)] = order
+		b.forfeitSpare(b.placeOf(spare))
 	}
 	o.final = append(o.final, order)
 }

@@ -21,7 +21,7 @@ const poolFloor, poolBatch, poolRoll = federation.MinFloor, federation.MinFloor 
 // poolTown has two referenda in which voters can lodge. The second closes an hour after the first.
 var poolTown = sync.OnceValue(func() *federationtest.Federation {
 	spec, closes := federationtest.Flat(poolRoll, 40), federationtest.Closes
-	spec.Offices[0].Reserve = 1
+	spec.Offices[0].Reserve = 2
 	spec.Mixing = federation.DefaultMixing()
 	spec.Mixing.Floor, spec.Mixing.Batch = poolFloor, poolBatch
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail"}, {ID: "road", Opens: federationtest.Opens, Closes: closes.Add(time.Hour)}}
