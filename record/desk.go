@@ -156,3 +156,6 @@ func (b *Box) Registration(o *Order, taken int) {
 	b.Order(o)
 	b.seal.Paper += uint64(taken)
 }
+
+// TakeCard counts one more card for a registration that the box has already; see [Entitlements.TakeCard].
+func (b *Box) TakeCard() { b.seal.Paper++ }

@@ -75,6 +75,7 @@ func (r rights) of(place int) right {
 // NewEntitlements returns those of a referendum that has had no order at an office. The function voted says
 // whether a place has a token or a saved lodgement in it. An office answers for that moment and an auditor for
 // the whole log. Registrations take the same cards for both, since whoever they take can never vote afterwards.
+// See [Entitlements.TakeCard] for one whom they pass over.
 func NewEntitlements(m *federation.Manifest, office, referendum int, roll *federation.Roll, voted func(place int) bool) *Entitlements {
 	return &Entitlements{
 		paper:    SplitAtStart(m, office, referendum, roll),
@@ -384,6 +385,18 @@ func (a *Entitlements) register(cards []sig.PublicKey) (taken []int) {
 		}
 	}
 	return taken
+}
+
+// TakeCard is for an office that has lost the lodgement for which a registration passed over a card. An auditor sees
+// no such lodgement, and so has that registration take the card. It is late if it came after the close.
+func (a *Entitlements) TakeCard(place int, late bool) {
+	a.cancel(place, Paper)
+	a.total.Paper++
+	if late {
+		a.late.Paper++
+	} else if a.closed {
+		a.atClose[place] = a.rights[place]
+	}
 }
 
 func (a *Entitlements) grant(credential sig.PublicKey) (place int) {

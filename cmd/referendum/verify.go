@@ -259,7 +259,7 @@ func printVerification(m *federation.Manifest, receipt *record.Receipt, own bool
 		fmt.Fprintf(stdout, "  officials withdrew the vote at %s. If it is held again, this ballot does not count in it, so vote again.\n", name(found.Office))
 		return errNotCounted
 	case found.Standing == voter.BelowFloor:
-		fmt.Fprintf(stdout, "  not counted: fewer than %d voted on this question at %s, so no ballot there could be kept secret. Its sealed log lists you as not served.\n", m.Mixing.Floor, name(found.Office))
+		fmt.Fprintf(stdout, "  not counted: fewer than %d ballots stood together in this question at %s, so yours could not be kept secret. Its sealed log lists you as not served.\n", m.Mixing.Floor, name(found.Office))
 		return errNotCounted
 	case errors.Is(err, api.ErrOtherVote):
 		fmt.Fprintf(stdout, "  not known here: %v. Ask the organiser for the archive of this vote, and give it with --archive.\n", err)

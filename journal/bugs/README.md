@@ -9,6 +9,8 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
 - [A town that had accepted a loss could not seal](accepted-loss-stopped-the-seal.md)
 - [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
+- [A new letter after an accepted loss kept the town from sealing](new-letter-after-a-loss-stopped-the-seal.md)
+- [After an accepted loss, a refused card failed the town's audit](refused-card-failed-the-audit-after-a-loss.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)

@@ -17,7 +17,36 @@ func (b *Box) noteCards(order *record.Order, lane int, taken []int) {
 		if len(taken) > 0 && b.roll.Key(taken[0]) == card {
 			order.Took[i] |= federation.Lane(lane)
 			l.registeredBy[taken[0]], taken = uint32(len(b.orders.final)), taken[1:]
+		} else if voter, onRoll := b.roll.Index(card); onRoll && l.Entitled(voter) {
+			refused := b.orders.refusedCards[voter]
+			refused.late |= federation.Lane(lane) & b.closed &^ refused.lanes
+			refused.lanes |= federation.Lane(lane)
+			b.orders.refusedCards[voter] = refused
 		}
+	}
+}
+
+// A refusedCard says in which lanes a published registration has passed over a card, since its resident had voted online.
+type refusedCard struct {
+	lanes federation.Lanes
+	late  federation.Lanes // those in which the first to do so came after the close
+}
+
+// hasVoted returns the lanes in which no order may cancel a place. That is more than [Box.Spent] only
+// while a loss has a lodgement held once more. An audit would take its card before any later order.
+func (b *Box) hasVoted(voter int) federation.Lanes {
+	return b.spent[voter] | b.orders.refusedCards[voter].lanes
+}
+
+// takeRefusedCard does what an audit will do with the card of a resident whose lodgement will be in no batch.
+func (b *Box) takeRefusedCard(voter, lane int) {
+	refused := b.orders.refusedCards[voter]
+	if !refused.lanes.Has(lane) {
+		return
+	}
+	b.orders.lanes[lane].TakeCard(voter, refused.late.Has(lane))
+	if !refused.late.Has(lane) {
+		b.lanes[lane].TakeCard()
 	}
 }
 
@@ -88,7 +117,7 @@ func (b *Box) passedOver(order *record.Order, credential sig.PublicKey, lane int
 			return api.CardFate{Outcome: api.Repeated}
 		}
 		return api.CardFate{Outcome: api.SecondCard, Desk: b.orders.desks[first.Desk].Name}
-	case b.Spent(voter).Has(lane):
+	case b.hasVoted(voter).Has(lane):
 		return api.CardFate{Outcome: api.VotedOnline}
 	case l.Cause(voter) != "":
 		return api.CardFate{Outcome: api.WasCancelled, Cause: l.Cause(voter)}

@@ -174,6 +174,7 @@ func (b *Box) forfeit(place, lane int) {
 	}
 	b.spent[place] |= federation.Lane(lane)
 	b.lost[place] |= federation.Lane(lane)
+	b.takeRefusedCard(place, lane)
 }
 
 // holdTheRest takes back the positions of fewer than a floor of lodgements, by a docket of its own.
@@ -195,4 +196,4 @@ func (b *Box) holdTheRest(lane int) {
 }
 
 // hasToken is false for a voter whose ballot was given up. No log shows that ballot, so a desk may register its voter for paper.
-func (b *Box) hasToken(voter, lane int) bool { return (b.spent[voter] &^ b.lost[voter]).Has(lane) }
+func (b *Box) hasToken(voter, lane int) bool { return (b.hasVoted(voter) &^ b.lost[voter]).Has(lane) }

@@ -133,3 +133,38 @@ func TestNoLetterOfTheReserveStandsForOneThatIsGivenUp(t *testing.T) {
 		expectForfeited(t, l)
 	})
 }
+
+// An audit has a registration take the card of everybody who is in no batch, and no holder gives its share if the log then differs.
+func TestARefusedCardIsTakenOnceItsLodgementWillBeInNoBatch(t *testing.T) {
+	const other = poolRoll - 1
+	desk := recordtest.NewDesk(poolTown(), 0, 0)
+	for _, c := range []struct {
+		name        string
+		kept, later int
+		paper       int
+		pool        Pool
+	}{
+		{name: "it is given up", kept: poolBatch - 1, paper: 2},
+		{name: "it is held until the close", kept: poolBatch + 3, paper: 2, pool: Pool{Held: 2, Saved: poolBatch}},
+		{name: "it is saved again", kept: poolBatch + 3, later: poolFloor, paper: 1, pool: Pool{Saved: poolBatch + 3 + poolFloor}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			l, voter := newLogOf(t, newPoolBox), c.kept-1
+			l.lodge(0, 0, c.kept)
+			l.add(OrderEntry(desk.Delegation()))
+			l.add(OrderEntry(desk.RegistrationFor([]int{0}, voter, other)))
+			l.acceptLoss()
+			l.add(lostEntry(poolBatch, 2))
+			if l.paper(voter, 0) {
+				t.Error("an order cancels a card that an audit may have taken")
+			}
+			l.lodge(0, c.kept, c.kept+c.later)
+			l.closeLane(0)
+			l.expectPool(0, c.pool)
+			registered, _ := l.RegisteredForPaper(0)
+			if isTaken := c.paper == 2; int(registered) != c.paper || l.EntitledIn(voter).Has(0) == isTaken || l.Listed(voter) != 0 {
+				t.Errorf("%d are registered, and the voter is entitled in %b and listed in %b", registered, l.EntitledIn(voter), l.Listed(voter))
+			}
+		})
+	}
+}

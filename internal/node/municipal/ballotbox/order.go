@@ -35,6 +35,8 @@ type orders struct {
 	withdrawal *record.Order
 	withdrew   map[int][]string // by place; see [Box.Withdrew]
 
+	refusedCards map[int]refusedCard // by place
+
 	lapsed  time.Time       // the last closing time that the log knows to have come
 	leftOut []*record.Order // orders for paper that left out a lane, as one in its overtime
 }
@@ -50,7 +52,7 @@ func (b *Box) newOrders() orders {
 	o := orders{
 		roll: b.roll, done: map[merkle.Hash]*record.Order{}, desks: map[sig.PublicKey]record.Delegation{}, arrived: map[sig.PublicKey]bool{},
 		cancelled: map[int]*record.Order{}, issued: map[int]*record.Order{}, served: map[int]bool{}, barred: map[int]bar{},
-		withdrew: map[int][]string{},
+		withdrew: map[int][]string{}, refusedCards: map[int]refusedCard{},
 	}
 	for lane, referendum := range b.own().Referenda {
 		voted := func(voter int) bool { return b.hasToken(voter, lane) }
@@ -182,11 +184,11 @@ func (b *Box) lanesToCancel(order *record.Order) (federation.Lanes, error) {
 		return 0, err
 	}
 	voter, _ := b.roll.Index(order.Cancel.Credential)
-	lanes &^= b.Spent(voter)
+	lanes &^= b.hasVoted(voter)
 	switch meant, open := order.Dispatch.Open, lanes&b.PaperOpen(); {
 	case b.orders.cancelled[voter] != nil:
 		return 0, refuse("the credential is cancelled already")
-	case lanes == 0 || b.Spent(voter)&^b.closed&reach(order) != 0:
+	case lanes == 0 || b.hasVoted(voter)&^b.closed&reach(order) != 0:
 		return 0, refuse("the credential has voted")
 	case meant&^open != 0:
 		return 0, b.otherLanes(meant, open)

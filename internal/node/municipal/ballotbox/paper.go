@@ -59,7 +59,7 @@ func (b *Box) LapseEntry(now time.Time) []byte {
 func (b *Box) catchUpPaper(extended federation.Lanes) {
 	for _, paper := range b.orders.leftOut {
 		voter := b.placeOf(paper.Cancel.Credential)
-		owed := extended & b.lanesWhere(voter, (*record.Entitlements).Entitled) &^ b.Spent(voter)
+		owed := extended & b.lanesWhere(voter, (*record.Entitlements).Entitled) &^ b.hasVoted(voter)
 		for lane := range owed.All() {
 			b.enforce(paper, lane)
 		}

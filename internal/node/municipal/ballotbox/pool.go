@@ -110,7 +110,11 @@ func (b *Box) closePool(lane int) (cut federation.Lanes) {
 	if b.Tokens(lane) > 0 {
 		list = b.lanes[lane].NotServed
 	}
-	for _, g := range p.held() {
+	for _, g := range slices.Clone(p.held()) {
+		if b.hasVoted(g.voter).Has(lane) { // a desk refused her card before a loss
+			b.forfeit(g.voter, lane)
+			continue
+		}
 		list(b.lodgingLane(lane).Request(g.member(b.roll)))
 		b.listed[g.voter] |= federation.Lane(lane)
 	}
