@@ -326,7 +326,7 @@ var plantedBugs = []struct {
 		ballotboxDir + "lodge.go", "b.EntitledIn(voter).Has(g.Lane)", "(@ || BUG && b.PaperIn(voter) != 0)",
 	}}},
 	{"a new letter for one who voted before the close", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		ballotboxDir + "order.go", "lanes &^= b.Spent(voter)", "if !BUG { @ }",
+		ballotboxDir + "order.go", "lanes &^= b.hasVoted(voter)", "if !BUG { @ }",
 	}}},
 	{"a departure that serves twice", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{
 		{ballotboxDir + "order.go", "b.orders.arrived[order.Admit.Formerly()]", "@ && !BUG"},

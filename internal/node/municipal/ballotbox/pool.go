@@ -113,8 +113,9 @@ func (b *Box) closePool(lane int) (cut federation.Lanes) {
 	for _, g := range slices.Clone(p.held()) {
 		if b.hasVoted(g.voter).Has(lane) { // a desk refused her card before a loss
 			b.forfeit(g.voter, lane)
-			continue
 		}
+	}
+	for _, g := range p.held() {
 		list(b.lodgingLane(lane).Request(g.member(b.roll)))
 		b.listed[g.voter] |= federation.Lane(lane)
 	}
