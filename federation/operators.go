@@ -26,10 +26,30 @@ func FoldOperator(name string) string {
 }
 
 // Operators returns those that the offices have named. A manifest before version 7 has none.
+// An office that runs its own machines names nobody. If others name it, by its id or its name, all of them get its id.
 func (m *Manifest) Operators() Operators {
+	runsItself := map[string][]int{}
+	for i := range m.Offices {
+		if o := &m.Offices[i]; o.Operator == "" {
+			for _, name := range []string{FoldOperator(o.ID), FoldOperator(o.Name)} {
+				runsItself[name] = append(runsItself[name], i)
+			}
+		}
+	}
 	operators := make(Operators, len(m.Offices))
 	for i := range m.Offices {
-		operators[i] = m.Offices[i].Operator
+		name := m.Offices[i].Operator
+		if name == "" {
+			continue
+		}
+		hosts := runsItself[name] // several, if offices share a name
+		if hosts != nil {
+			name = FoldOperator(m.Offices[hosts[0]].ID)
+		}
+		operators[i] = name
+		for _, host := range hosts {
+			operators[host] = name
+		}
 	}
 	return operators
 }

@@ -190,3 +190,22 @@ func TestNoThreeKeepersAreUnderOneParent(t *testing.T) {
 		}
 	}
 }
+
+// M1 runs its own machines, and so names no operator. Two towns say that it runs theirs too.
+func TestAnOfficeThatRunsAnotherIsNotItsRelayOrHolder(t *testing.T) {
+	offices := layout("LV - -", "M0 LV m1", "M1 LV -", "M2 LV northbay", "M3 LV -", "M4 LV -")
+	offices[2].Name = "North Bay"
+	m := chosenFor(t, offices)
+	for i := range m.Offices {
+		m.Offices[i].Replicas = make([]Replica, MinRelays)
+	}
+	if err := m.chooseRoles(); err != nil {
+		t.Fatal(err)
+	}
+	isRunByM1 := func(office int) bool { return slices.Contains([]string{"M0", "M1", "M2"}, m.Offices[office].ID) }
+	for town := range m.Offices {
+		if isRunByM1(town) && slices.ContainsFunc(m.Helpers(town), isRunByM1) {
+			t.Errorf("%s has the helpers %v", m.Offices[town].ID, m.Helpers(town))
+		}
+	}
+}

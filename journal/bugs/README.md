@@ -331,6 +331,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [Only a note kept the two sides of a secret apart](only-a-note-kept-secrets-apart.md)
+- [The office that ran a town's machines could be its relay](host-office-was-a-relay.md)
 - [Orders, returns and withdrawals got through only by the leader's address](only-the-leader-took-errands.md)
 - [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)

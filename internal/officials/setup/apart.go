@@ -121,8 +121,11 @@ func checkNewOperator(m *federation.Manifest, a *federation.Amendment, operator 
 			return nil
 		}
 	}
-	var barred []string
 	named := federation.FoldOperator(operator)
+	if named != "" && named == own.Operator { // who has the office's secrets already
+		return nil
+	}
+	var barred []string
 	for _, i := range m.Counterparts(a.Server.Office) {
 		other := &m.Offices[i]
 		barred = append(barred, cmp.Or(other.Operator, other.ID))

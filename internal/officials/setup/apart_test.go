@@ -132,6 +132,16 @@ func TestNoMovePutsATownWithItsHoldersOperator(t *testing.T) {
 	}
 }
 
+// A province runs its towns' machines, and has its own run by another.
+func TestATownMovesToASpareHostOfItsOwnOperator(t *testing.T) {
+	f := federationtest.New(federationtest.Flat(30, 30))
+	holder := &f.Manifest.Offices[f.Manifest.Holders(0)[0]]
+	holder.Operator, f.Manifest.Offices[0].Operator = "alpit", federation.FoldOperator(holder.ID)
+	if _, err := directoryOf(t, f, 0).RequestAmendment("spare.example:7100", holder.ID, federationtest.Opens); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAManifestNamesTheOperatorThatAnOfficeSentIn(t *testing.T) {
 	c := changed(t, func(o *federation.DraftOffice, _ int) { o.Operator = "it" + strings.ToLower(o.ID) })
 	m, sent := must.Get(c.freeze(t, samplePlan)), must.Get(ReadEntry(filepath.Join(c.entries, "TOP.json")))
