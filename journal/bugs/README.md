@@ -216,6 +216,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
 - [Late signatures of a list of batches stopped a replica](late-signatures-stopped-a-replica.md)
 - [A withdrawal that became known after the total was certified as carried](late-withdrawal-was-certified.md)
+- [The secrets of a void vote could be destroyed before its correction](void-vote-lost-its-secrets.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [Where all machines were short, the lead moved from one to the next](lead-bounces-between-full-machines.md)

@@ -42,6 +42,34 @@ func TestOnlyASealedQuestionThatNobodyWithdrewIsCounted(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalThatBecameKnownAfterTheTotalLeavesItsQuestionUnfinished(t *testing.T) {
+	const top = 2
+	f := federationtest.New(federationtest.Flat(40, 40))
+	n, id := publictest.Start(t, f), f.Manifest.Referenda[0].ID
+	box := record.NewBox(f.Manifest, 0, 0)
+	box.Close(federationtest.Closes, true)
+	n.SealLog(box.Seal())
+	n.SealParent(top, 0)
+	n.StopOffice(1)
+	if !Counted(t.Context(), n.Client(), nil)[id] {
+		t.Error("a failed town passes for a withdrawn one")
+	}
+	ask := func(_ context.Context, replica federation.ReplicaID) (api.Status, error) {
+		if replica.Office != top {
+			return api.Status{}, api.ErrUnreachable
+		}
+		return api.Status{Referenda: []api.ReferendumStatus{{ID: id, WithdrawnAt: []string{"M1"}}}}, nil
+	}
+	if Counted(t.Context(), n.Client(), ask)[id] {
+		t.Error("the district's log is overlooked")
+	}
+	none := recordtest.Via(recordtest.PaperCount(f, "M1", 0, 0, 0), top)
+	none.Withdrawn = true
+	if n.File(recordtest.Returned(f, none)); Counted(t.Context(), n.Client(), nil)[id] {
+		t.Error("the town's return is overlooked")
+	}
+}
+
 func TestAWithdrawalDuringAnExtensionIsAwaitedAbove(t *testing.T) {
 	spec, closes := federationtest.Flat(1, 1, 1), time.Now().Add(-time.Hour)
 	spec.Referenda = []federation.DraftReferendum{{ID: "rail", Opens: closes.Add(-time.Hour), Closes: closes}}

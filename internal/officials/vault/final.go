@@ -60,7 +60,9 @@ func checkTotals(ctx context.Context, archive audit.Source, office int, referend
 		}
 		seal := report.Seals[at].Seal
 		paper, _ := report.Paper(seal)
-		if seal.Withdrawn > 0 {
+		if was, err := audit.WasWithdrawn(ctx, archive, seal); err != nil {
+			return withdrawn, err
+		} else if was {
 			withdrawn = ref.ID
 		}
 		hasPaper := seal.ExpectsPaper(m) || paper.Sums[ref.District].Received > 0

@@ -51,6 +51,35 @@ func TestSecretsStayWhileAnyCountCouldNeedThem(t *testing.T) {
 	expect("", record.MaxExtension, local)
 }
 
+// M1 is recorded as failed before anybody above has heard of its withdrawal.
+func TestSecretsStayForACorrectionAfterAWithdrawalThatBecameKnownLate(t *testing.T) {
+	t.Parallel()
+	const top = 2
+	f := federationtest.New(federationtest.Flat(40, 40))
+	for word, tell := range map[string]func(*publictest.Network){
+		"return": func(n *publictest.Network) {
+			none := recordtest.Via(recordtest.PaperCount(f, "M1", 0, 0, 0), top)
+			none.Withdrawn = true
+			n.File(recordtest.Returned(f, none))
+		},
+		"seal": func(n *publictest.Network) {
+			box := record.NewBox(f.Manifest, 1, 0)
+			box.Order(recordtest.Signed(f, must.Get(record.NewWithdrawal(f.Manifest, 1, record.Withdrawal{Reason: "A misprint"}))))
+			box.Close(federationtest.Closes, false)
+			n.SealLog(box.Seal())
+		},
+	} {
+		n, box := publictest.Start(t, f), record.NewBox(f.Manifest, 0, 0)
+		box.Close(federationtest.Closes, true)
+		n.SealLog(box.Seal())
+		n.SealParent(top, 0)
+		tell(n)
+		if err := CheckFinal(t.Context(), n.Client(), 0, nil, federationtest.Closes); err == nil || !strings.Contains(err.Error(), "was withdrawn, and a correction") {
+			t.Errorf("after the town's %s: %v", word, err)
+		}
+	}
+}
+
 func TestTheKeepersOfATownsHoldersKeepTheirSecretsForItsCount(t *testing.T) {
 	t.Parallel()
 	spec := federationtest.Flat(slices.Repeat([]int{40}, 12)...)
