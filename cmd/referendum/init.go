@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"referendum/federation"
+	"referendum/internal/base/durable"
 	"referendum/internal/officials/setup"
 )
 
@@ -85,8 +86,11 @@ func writeServers(path string, contents setup.Contents, secrets []federation.Sec
 		id, _ := contents.Manifest.FindReplica(secrets[i].Key.Public()) // Check has found it
 		return filepath.Join(path, setup.ServerName(len(contents.Manifest.Offices[id.Office].Replicas), i))
 	}
-	_, err := os.Lstat((&setup.Directory{Path: dirOf(len(secrets) - 1)}).SecretsFile())
-	contents.Unfinished = err != nil
+	last := (&setup.Directory{Path: dirOf(len(secrets) - 1)}).SecretsFile()
+	_, err := os.Lstat(last)
+	if contents.Unfinished = err != nil; !contents.Unfinished {
+		durable.Tidy(last) // a kill can come between naming the last file and removing its draft, and this run will refuse
+	}
 	for i := range secrets {
 		contents.Secrets = secrets[i]
 		d, err := setup.Write(dirOf(i), contents)

@@ -4,7 +4,7 @@
 
 | Command | What went wrong | Fix |
 | --- | --- | --- |
-| `init` | A second run refused the directories that the first had begun | It takes up a directory that holds only what it would write itself, as `rebuild` did. A replica that has run has more in its log. An `init` that had ended is still refused |
+| `init` | A second run refused the directories that the first had begun | It takes up a directory that holds only what it would write itself, as `rebuild` did. A replica that has run has more in its log. An `init` that had ended is still refused, but first removes a draft of its last file, which a kill just after naming that file leaves |
 | `keygen` | A kill between the two files left a key without its public half, and a second run refused | The public half is written first, as `NAME.pub.being-written`. A second run finishes a key that matches it |
 | `office`, `doors`, `roll import`, `passphrase`, `amend request`, `secrets renew`, `secrets backup` | The killed run's draft stayed for good, with keys, codes or a whole backup in it | `durable.Create` and `CreateDir` remove earlier drafts of a secret |
 | `init --replace` | It failed if the disk with the secrets was full, since it notes its directory there | A full folder is passed over like one that cannot be written |
