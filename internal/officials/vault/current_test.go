@@ -40,13 +40,16 @@ func stoppedWith(t *testing.T, m *federation.Manifest, office int, name string, 
 
 func TestSecretsStayWhileTheArchiveLacksWhatTheOfficesHave(t *testing.T) {
 	t.Parallel()
-	const town, top = 0, 1
-	spec := federationtest.Flat(40)
+	const town, neighbour, top = 0, 1, 2
+	spec := federationtest.Flat(40, 40)
 	spec.Offices[town].Paper = 35
 	f := federationtest.New(spec)
-	m, n, box := f.Manifest, publictest.Start(t, f), record.NewBox(f.Manifest, town, 0)
-	box.Close(federationtest.Closes, true)
-	n.SealLog(box.Seal())
+	m, n := f.Manifest, publictest.Start(t, f)
+	for _, office := range []int{town, neighbour} {
+		box := record.NewBox(m, office, 0)
+		box.Close(federationtest.Closes, true)
+		n.SealLog(box.Seal())
+	}
 	seal := n.SealParent(top, 0)
 	count := func(revision int, yes uint64) (returned, certificate record.Filing) {
 		returned = rt.Returned(f, rt.Revised(rt.PaperCount(f, "M0", yes, 35-yes, 0), revision))
