@@ -75,3 +75,5 @@ Its last fixes left 500 bytes again, although the client that only casts had los
 
 In 0.11.0 the check of a receipt's owner, the new texts and manifest 6 took the page in parts about 8 kB over its limit. The scripts are now served without their lines of comment, which brings it to 848.8 kB. Their code and its line numbers stay as written.
 Later changes left 240 bytes, so Go's loader now loses its comments too, all but its copyright.
+
+The fixes after 0.11.0 took it to 850,178 bytes. Not inlining package `time` gains 6.2 kB. The same for `voter`, `protocol` or `federation` gained under 500 bytes each, and for `strings`, `bytes` and `slices` 1.3 kB. For `record`, `reflect` or `fmt` it cost bytes.

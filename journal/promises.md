@@ -331,3 +331,9 @@ Two doubts led to no change. *restore-unnoticed* still reaches its state with si
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | `simulation.TestPlantedBugsAreCaught`, "a token counted twice" and "a token counted in two batches" | Their patches no longer fitted, and a holder now refuses such a log before any seal shows it | The same words from the same tests, with the holders' audit switched off by the same patch | Not yet |
+
+### A test of the page that changed with the accomplice
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `page.TestBrowser`, "cheating devices" | It demanded that an accomplice's ballot displaces the voter's, which is [the bug](bugs/accomplice-takes-the-token-first.md) | The same as before under manifest 6. In a new vote, that her ballot counts with her choice, and that the total has it | Not yet |

@@ -80,8 +80,14 @@ func StartLodgingUnder(t testing.TB, version int, referenda ...federation.DraftR
 
 // StartVillage is Start for a small Home with empty pools, the default patience and three holders.
 func StartVillage(t testing.TB, referenda ...federation.DraftReferendum) *Federation {
-	mixing := federation.Mixing{Patience: federation.DefaultMixing().Patience}
-	return startWith(t, federationtest.Flat(villagers, 1, 1), mixing, nil, referenda)
+	return StartVillageUnder(t, federation.Version, referenda...)
+}
+
+// StartVillageUnder is StartVillage with a manifest of some version.
+func StartVillageUnder(t testing.TB, version int, referenda ...federation.DraftReferendum) *Federation {
+	spec := federationtest.Flat(villagers, 1, 1)
+	spec.Version = version
+	return StartAmong(t, spec, referenda...)
 }
 
 // StartAmong is StartVillage for any offices, of which the first is Home. Only those near enough to matter to it run.

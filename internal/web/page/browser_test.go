@@ -72,12 +72,16 @@ func town(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Feder
 	return f
 }
 
-// village makes every referendum a local one, so that no total waits for another office's seal.
 func village(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Federation {
+	return livetest.StartVillage(t, local(referenda)...)
+}
+
+// local makes every referendum a local one, so that no total waits for another office's seal.
+func local(referenda []federation.DraftReferendum) []federation.DraftReferendum {
 	for i := range referenda {
 		referenda[i].District = "M0"
 	}
-	return livetest.StartVillage(t, referenda...)
+	return referenda
 }
 
 func startPolling(t *testing.T, start place) *polling {
@@ -133,6 +137,7 @@ func TestBrowser(t *testing.T) {
 		{"interruptions and obstacles", town, (*polling).hinder},
 		{"alone in a village", village, (*polling).voteAlone},
 		{"cheating devices", village, (*polling).catchCheats},
+		{"the same under manifest 6", villageUnderManifest6, (*polling).catchCheats},
 		{"a second device", village, (*polling).checkOnASecondDevice},
 		{"a floor and cancelled codes", village, (*polling).warnAndCancel},
 		{"a withdrawn vote", village, (*polling).withdrawTheVote},

@@ -8,10 +8,16 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"referendum/api/remote"
+	"referendum/federation"
 	"referendum/internal/base/must"
 	"referendum/internal/lab/livetest"
 	"referendum/voter"
 )
+
+// villageUnderManifest6 tells lodged ballots apart by their tokens, so an accomplice can take a ballot's place there.
+func villageUnderManifest6(t testing.TB, referenda ...federation.DraftReferendum) *livetest.Federation {
+	return livetest.StartVillageUnder(t, federation.LineageVersion, local(referenda)...)
+}
 
 // catchCheats checks on an honest page the files that cheating devices have given their voters, who all wanted to vote no.
 func (s *polling) catchCheats(t *testing.T) {
@@ -46,8 +52,16 @@ func (s *polling) catchCheats(t *testing.T) {
 		p.hides("Counted", "Your choice")
 	}
 	p = check(s.Download(eve, displaced), eve.Code())
-	p.says("another ballot counts in its place")
-	p.hides("Counted in")
+	if s.Manifest.Version < federation.SteadyVersion {
+		p.says("another ballot counts in its place")
+		p.hides("Counted in")
+	} else { // both ballots of her token count
+		p.says("Counted in the total")
+		p.says("Your choice: no")
+		if total := must.Get(client.WaitSeal(t.Context(), livetest.Home, rail)); total.Counts[no] != 2 {
+			t.Errorf("two voters have found their no in a total that has %d", total.Counts[no])
+		}
+	}
 
 	p = check(plain, "")
 	p.says("This ballot may be anybody’s")

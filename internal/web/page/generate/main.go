@@ -82,8 +82,8 @@ func compile(c client) ([]byte, error) {
 	}
 	defer os.RemoveAll(scratch)
 	file := filepath.Join(scratch, "client.wasm")
-	// Every parser calls the small functions of package wire. If those are not inlined, a client takes 9 kB less.
-	build := goCommand("build", "-trimpath", "-buildvcs=false", "-tags="+c.tags, "-gcflags=referendum/wire=-l",
+	// The small functions of packages wire and time are called everywhere. If those are not inlined, a client takes 9 and 6 kB less.
+	build := goCommand("build", "-trimpath", "-buildvcs=false", "-tags="+c.tags, "-gcflags=referendum/wire=-l", "-gcflags=time=-l",
 		"-ldflags=-s -w -buildid=", "-o", file, "referendum/internal/web/page/client")
 	if err := build.Run(); err != nil {
 		return nil, err
