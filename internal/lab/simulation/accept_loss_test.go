@@ -290,3 +290,33 @@ func TestATownSealsAlthoughItsRecordersHaveABatchThatItHasLost(t *testing.T) {
 		t.Error("the town has no seal")
 	}
 }
+
+// The embargo waits for a dark keeper, so the town has closed and not sealed when it is rebuilt from that keeper alone.
+func TestATownSealsAlthoughItHasLostAClosingThatItsHoldersHave(t *testing.T) {
+	known.Bug(t, "lost-closing-stops-the-seal", "the town has no seal")
+	f := federationtest.New(newSpec(1, 3, 100, []int{3, 3}, 1, hours{0, 2 * time.Minute}))
+	s, last := newSimulation(t, simulation.Config{Seed: 1, Federation: f}), f.Office("N2")
+	lodge := func(n int) {
+		for _, v := range addHonest(s, n, time.Second, 2*time.Second) {
+			v.Lodge = true
+		}
+		s.Run(15 * time.Second)
+	}
+	lodge(poolBatch)
+	killOffice(s, last)
+	lodge(federation.MinFloor)
+	awaitFirstClose(t, s)
+	gone := slices.DeleteFunc(f.Manifest.KeeperOffices(leaf), func(office int) bool { return office == last })
+	for _, office := range gone {
+		killOffice(s, office)
+	}
+	backUpAndLose(s, leaf, diskLosses["wiped"])()
+	restartOffices(s, last)
+	s.Run(5 * time.Second)
+	acceptLoss(s, gone...)
+	s.Run(3 * time.Second)
+	restartOffices(s, gone...)
+	if s.Run(5 * time.Minute); s.Seal(leaf, 0) == nil {
+		t.Error("the town has no seal")
+	}
+}
