@@ -423,6 +423,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A reloaded tab of the clerk's page showed whoever had taken its port](reloaded-clerk-tab-gave-keys-away.md)
+- [The clerk's page dropped a copy of a card that was scanned during a wait](copied-card-was-dropped.md)
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
 - [Repeated moves after a correction gave a second vote](repeated-moves-gave-a-second-vote.md)
 - [A repeated command denied what the first had done](repeated-orders-were-denied.md)

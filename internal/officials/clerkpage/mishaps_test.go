@@ -24,6 +24,7 @@ func TestAClerksMishapsInABrowser(t *testing.T) {
 	h.click("[href=scan]")
 	h.scanDuringAWait()
 	h.stopAScan()
+	h.scanACopyDuringAWait()
 	h.freezeTheTab()
 	h.reloadAtAStranger()
 }
@@ -65,6 +66,17 @@ func (h *hall) stopAScan() {
 	h.scanCard(h.card(first+4) + kb.Enter)
 	if !h.holds(`verdict.innerText.includes("(0000104)") && broken.hidden && overlap.hidden`) {
 		h.Errorf("a card is ignored after Stop:\n%s", h.text())
+	}
+}
+
+// scanACopyDuringAWait reads two envelopes with the same card, of which only the first may go into the box.
+func (h *hall) scanACopyDuringAWait() {
+	h.page.scanner.mu.Lock()
+	h.do(chromedp.KeyEvent(h.card(first+5) + kb.Enter + h.card(first+5) + kb.Enter))
+	h.page.scanner.mu.Unlock()
+	h.until(`!busy.textContent`)
+	if !h.holds(`verdict.className.includes("refuse")`) {
+		h.Errorf("the second card has no verdict of its own:\n%s", h.text())
 	}
 }
 

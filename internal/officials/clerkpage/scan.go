@@ -54,8 +54,8 @@ func (v *visit) scan() {
 	defer s.mu.Unlock()
 	number := 1
 	if len(s.latest) > 0 {
-		// A scanner that presses Enter twice sends the form twice, and the browser drops the first answer.
-		if s.unshown > 0 && s.latest[0].Text == scans[0].Text {
+		// Without the page's script, a scanner that presses Enter twice sends the form twice, and the browser drops the first answer.
+		if s.unshown > 0 && s.latest[0].Text == scans[0].Text && !v.r.PostForm.Has("once") {
 			return
 		}
 		number += s.latest[0].number

@@ -21,7 +21,7 @@ async function work() {
   let whole = true;
   const interrupted = () => void (whole = false);
   while (unsent.length > 0 && await checkProgram()) {
-    const body = new URLSearchParams({ card: unsent.shift() ?? "" });
+    const body = new URLSearchParams({ card: unsent.shift() ?? "", once: "" });
     await fetch("scan", { method: "POST", body, redirect: "manual" }).then((answer) => answer.type === "opaqueredirect" || interrupted(), interrupted);
     if (unsent.length === 0) await showAnswers().catch(interrupted);
   }
