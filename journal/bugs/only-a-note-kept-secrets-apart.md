@@ -19,3 +19,7 @@
 **Cost.** A plan, an inventory or a backup that 0.11.0 took may be refused, and the changelog has the steps. The layout that best outlasts a provider's failure, with each office at three of them, needs a waiver. A manifest grows by four bytes and its operator's name for each office.
 
 **Tests.** `setup.TestFreezeRefusesEachRiskThatThePlanDoesNotWaive`, `TestNoLetterSendsTheCheckToTheVotingPagesHost`, `TestNoTwoPeopleOpenTheBackupsOfATownAndItsHolder` and `TestNoMovePutsATownWithItsHoldersOperator`. All fail if `Demands` returns false.
+
+## An entry kept its first providers
+
+A model that had not written the fix changed the inventory's providers after the keys were made, and repeated `deploy keys`. A shared provider then passed with no waiver, and a mended inventory stayed refused, since only a new entry got its providers. Each `deploy keys` now writes them into the entry (`setup.NameProviders`), which changes no key. An inventory that changes after the last `deploy keys` is still not held against the waiver. `inventory.TestAnEntryHasTheProvidersOfTheLatestInventory` shows it.

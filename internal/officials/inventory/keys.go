@@ -76,6 +76,9 @@ func (inv *Inventory) MakeKeys(c KeysConfig) (offices []Office, err error) {
 				return nil, fmt.Errorf("%s: %w", id, err)
 			}
 		}
+		if err := setup.NameProviders(keysDir(c.Dir, id), func(host string) string { return inv.byName[host].Provider }); err != nil {
+			return nil, err
+		}
 		entry, err := copyEntry(c.Dir, id)
 		if err != nil {
 			return nil, err
@@ -125,17 +128,12 @@ func (c KeysConfig) create(id string, hosts []*Host, seats *seating, officials [
 	if len(node.Children) > 0 && len(officials) < federation.OfficialsQuorum {
 		return fmt.Errorf("it has offices under it, so --officials needs a folder %s with the .pub files of two or more officials", id)
 	}
-	chosen := seats.pick(hosts)
-	addresses, err := seats.place(chosen)
+	addresses, err := seats.place(seats.pick(hosts))
 	if err != nil {
 		return err
 	}
-	var providers []string
-	for _, h := range chosen {
-		providers = append(providers, h.Provider)
-	}
 	_, err = setup.CreateOffice(keysDir(c.Dir, id), setup.Office{
-		ID: id, Name: node.Name, Parent: node.Parent, Operator: c.Operator, Providers: providers,
+		ID: id, Name: node.Name, Parent: node.Parent, Operator: c.Operator,
 		Addresses: addresses, TakesVotes: len(node.Children) == 0, Officials: officials,
 	})
 	return err

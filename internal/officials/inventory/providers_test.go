@@ -25,6 +25,21 @@ func TestEachOfficesReplicasAreWithDifferentProviders(t *testing.T) {
 	}
 }
 
+func TestAnEntryHasTheProvidersOfTheLatestInventory(t *testing.T) {
+	s := newSite(t)
+	for _, provider := range []string{"", "cloud", "rack", ""} {
+		table := "host,operator,offices,provider\n"
+		for i := range 3 {
+			table += fmt.Sprintf("a%d.example,alp,LV,%s\nb%d.example,bay,WEST W1,\n", i, provider, i)
+		}
+		for _, o := range must.Get(s.keys(table, "alp")) {
+			if got := strings.Join(o.Providers, " "); got != provider {
+				t.Errorf("%s has %q, and the inventory %q", o.ID, got, provider)
+			}
+		}
+	}
+}
+
 func TestEitherOfTwoOperatorsIsIndispensable(t *testing.T) {
 	s := newSite(t)
 	s.freeze(t)

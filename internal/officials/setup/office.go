@@ -19,7 +19,6 @@ type Office struct {
 	Parent    string   // empty at the top
 	Addresses []string // one for each replica; none for a place that a neighbour is to count
 	Operator  string   // who runs its machines, if not the office itself
-	Providers []string // whose machines those are, if not the operator's
 
 	TakesVotes bool
 	Roll       *federation.Roll // for its first vote, unless it hands that in by itself; implies TakesVotes
@@ -128,13 +127,36 @@ func ReadOffice(dir string) (sent federation.DraftOffice, secrets []federation.S
 	return sent, secrets, err
 }
 
-func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
-	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: federation.FoldOperator(o.Operator), Officials: o.Officials}
-	for _, provider := range o.Providers {
-		if provider = federation.FoldOperator(provider); provider != draft.Operator && !slices.Contains(draft.Providers, provider) {
-			draft.Providers = append(draft.Providers, provider)
+// NameProviders has the entry in an office's directory say whose machines its replicas are on, where those are not its operator's.
+// That is no part of a manifest, so it may change after a freeze.
+func NameProviders(dir string, providerOf func(host string) string) error {
+	path, err := entryIn(dir)
+	if err != nil {
+		return err
+	}
+	draft, err := ReadEntry(path)
+	if err != nil {
+		return err
+	}
+	var providers []string
+	for _, replica := range draft.Replicas {
+		if provider := providerOf(replica.Host()); provider != draft.Operator && !slices.Contains(providers, provider) {
+			providers = append(providers, provider)
 		}
 	}
+	if slices.Equal(providers, draft.Providers) || checkForOneVote(path) != nil { // a new entry would hide that its secrets are old
+		return nil
+	}
+	draft.Providers = providers
+	entry, err := encodeEntry(draft)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(path, durable.Public, entry)
+}
+
+func (o Office) drawKeys() (federation.DraftOffice, []federation.Secrets) {
+	draft := federation.DraftOffice{ID: o.ID, Name: o.Name, Parent: o.Parent, Operator: federation.FoldOperator(o.Operator), Officials: o.Officials}
 	if o.Roll != nil {
 		setRoll(&draft, o.Roll)
 	}
