@@ -14,10 +14,10 @@ const heldUp = 500 * time.Millisecond
 
 // trouble is when the process last may have failed someone who dialled it.
 type trouble struct {
-	at    atomic.Int64 // for want of room
-	stood atomic.Int64 // because it was starting, or stood still
-	stuck atomic.Int64 // see [turns.StuckDial]
-	mute  atomic.Int64 // see [turns.MuteDial]
+	at     atomic.Int64 // for want of room
+	stood  atomic.Int64 // because it was starting, or stood still
+	stuck  atomic.Int64 // see [turns.StuckDial]
+	failed atomic.Int64 // see [turns.FailedDial]
 }
 
 // note says that the process has turned somebody away, or kept them waiting. The close makes up for that.
@@ -37,19 +37,19 @@ func (t *turns) TurnedAway() time.Duration { return time.Duration(t.trouble.at.L
 // noteIfStuck looks at a connection that ends before its join.
 func (t *turns) noteIfStuck(c *admission.Client, greeted bool) {
 	switch {
-	case c.Own || t.Now()-c.Accepted < timing.Unacked:
-	case transport.IsStuck(c.Wire):
+	case c.Own:
+	case t.Now()-c.Accepted >= timing.Unacked && transport.IsStuck(c.Wire):
 		t.trouble.stuck.Store(int64(c.Accepted))
 	case !greeted:
-		t.trouble.mute.Store(int64(c.Accepted))
+		t.trouble.failed.Store(int64(c.Accepted))
 	}
 }
 
 // StuckDial implements host.Host.
 func (t *turns) StuckDial() time.Duration { return time.Duration(t.trouble.stuck.Load()) }
 
-// MuteDial implements host.Host.
-func (t *turns) MuteDial() time.Duration { return time.Duration(t.trouble.mute.Load()) }
+// FailedDial implements host.Host.
+func (t *turns) FailedDial() time.Duration { return time.Duration(t.trouble.failed.Load()) }
 
 // noticeDelay learns of a pause from an alarm that is late. Whoever asks about trouble has a timer running.
 func (t *turns) noticeDelay() {

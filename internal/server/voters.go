@@ -58,7 +58,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	}
 }
 
-func (t *turns) RingBack() func() (rung, answered int) { return t.farewells.RingBack() }
+func (t *turns) RingBack() func() host.Ring { return t.farewells.RingBack() }
 
 // A visit is a voter's connection, from its join on.
 type visit struct {

@@ -12,35 +12,21 @@ import (
 
 // Farewells keeps a server's end of some connections open after their voters have said goodbye and closed theirs.
 // A device's kernel waits about a minute for the server's FIN, and acknowledges it even if the program has ended.
-// So that FIN can later test the way to the voter and back. The zero value is ready, and any goroutine may use it.
+// So that FIN can later test whether packets get to the voter and back. The zero value is ready, and any goroutine may use it.
 type Farewells struct {
 	mu    sync.Mutex
 	since time.Time // its clock counts from then
-	kept  host.Farewells[parted]
-	// sources has the addresses of the last that were kept, however long ago, oldest first. One that is there twice may be a proxy's, and
-	// that would answer in place of its voters, whatever had become of them. So its answer counts for nothing. But it may
-	// as well be a mobile carrier's, so its silence counts like any other.
-	sources []string
+	kept  host.Farewells[halfClosed]
 }
 
-// A parted is a connection that is kept, and the address that it came from.
-type parted struct {
-	halfClosed
-	source string
-	shared bool // when it was rung
-}
-
-func (f *Farewells) isShared(source string) bool {
-	first := slices.Index(f.sources, source)
-	return first >= 0 && slices.Contains(f.sources[first+1:], source)
-}
+type farewell = host.Farewell[halfClosed]
 
 // IsShared reports whether two of the last voters who have finished had an address, as they do behind a proxy.
 func (f *Farewells) IsShared(address net.Addr) bool {
 	source := sourceOf(address)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.isShared(source)
+	return f.kept.IsShared(source)
 }
 
 func sourceOf(address net.Addr) string {
@@ -60,9 +46,7 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	}
 	socket, ok := holdOpen(conn)
 	if ok {
-		source := sourceOf(conn.RemoteAddr())
-		f.sources = append(f.sources[max(len(f.sources)+1-host.MaxFarewells, 0):], source)
-		f.kept.Keep(parted{halfClosed: socket, source: source}, time.Since(f.since))
+		f.kept.Keep(socket, sourceOf(conn.RemoteAddr()), time.Since(f.since))
 		closeAll(f.kept.Shed(time.Since(f.since)))
 		time.AfterFunc(timing.MostFarewell, func() {
 			f.mu.Lock()
@@ -73,22 +57,22 @@ func (f *Farewells) keep(conn net.Conn) bool {
 	return ok
 }
 
-func closeAll(sockets []parted) {
-	for _, socket := range sockets {
-		socket.close()
+func closeAll(farewells []farewell) {
+	for _, f := range farewells {
+		f.Conn.close()
 	}
 }
 
 // RingBack implements [host.Host.RingBack].
-func (f *Farewells) RingBack() (count func() (rung, answered int)) {
+func (f *Farewells) RingBack() (count func() host.Ring) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var waiting []parted
-	for _, socket := range f.kept.Take() {
-		if socket.shared = f.isShared(socket.source); socket.finish() {
-			waiting = append(waiting, socket)
+	var waiting []farewell
+	for _, device := range f.kept.Take() {
+		if device.Conn.finish() {
+			waiting = append(waiting, device)
 		} else {
-			socket.close()
+			device.Conn.close()
 		}
 	}
 	time.AfterFunc(timing.Ringing, func() {
@@ -97,22 +81,20 @@ func (f *Farewells) RingBack() (count func() (rung, answered int)) {
 		closeAll(waiting)
 		waiting = nil
 	})
-	rung, answered := len(waiting), 0
-	return func() (int, int) {
+	ring := host.Ring{Silent: len(waiting)}
+	return func() host.Ring {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		waiting = slices.DeleteFunc(waiting, func(socket parted) bool {
-			ended, acknowledged := socket.outcome()
-			if acknowledged && socket.shared {
-				rung--
-			} else if acknowledged {
-				answered++
+		waiting = slices.DeleteFunc(waiting, func(device farewell) bool {
+			ended, acknowledged := device.Conn.outcome()
+			if acknowledged {
+				device.CountAnswer(&ring)
 			}
 			if ended {
-				socket.close()
+				device.Conn.close()
 			}
 			return ended
 		})
-		return rung, answered
+		return ring
 	}
 }

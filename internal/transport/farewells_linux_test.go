@@ -11,6 +11,7 @@ import (
 
 	"referendum/internal/base/must"
 	"referendum/internal/lab/wait"
+	"referendum/internal/node/host"
 	"referendum/protocol"
 )
 
@@ -56,24 +57,21 @@ func TestOnlyAServedVotersDeviceThatCanBeReachedAnswersARing(t *testing.T) {
 		must.Do(unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
 	})
 	must.Do(reset.wire.Close())
-	wait.Until(t, "two have answered", func() bool { _, answered := count(); return answered >= 2 })
+	wait.Until(t, "two have answered", func() bool { return count().Answered >= 2 })
 	time.Sleep(300 * time.Millisecond)
-	if rung, answered := count(); rung != 4 || answered != 2 {
-		t.Errorf("%d were rung, and %d have answered", rung, answered)
+	if ring := count(); ring != (host.Ring{Silent: 2, Answered: 2}) {
+		t.Errorf("the ring has come to %+v", ring)
 	}
-	if again, _ := f.RingBack()(); again != 0 {
-		t.Errorf("%d were rung twice", again)
+	if again := f.RingBack()(); again != (host.Ring{}) {
+		t.Errorf("a second ring has come to %+v", again)
 	}
 }
 
 // expectCount waits until a ring has come to some numbers.
-func expectCount(t *testing.T, f *Farewells, wantRung, wantAnswered int) {
+func expectCount(t *testing.T, f *Farewells, want host.Ring) {
 	t.Helper()
 	count := f.RingBack()
-	wait.Until(t, fmt.Sprint(wantRung, " count as rung, and ", wantAnswered, " as having answered"), func() bool {
-		rung, answered := count()
-		return rung == wantRung && answered == wantAnswered
-	})
+	wait.Until(t, fmt.Sprintf("the ring has come to %+v", want), func() bool { return count() == want })
 }
 
 func TestAProxyDoesNotAnswerInPlaceOfItsVoters(t *testing.T) {
@@ -82,9 +80,9 @@ func TestAProxyDoesNotAnswerInPlaceOfItsVoters(t *testing.T) {
 	for _, address := range []byte{200, 201, 200} {
 		leaveFrom(t, &f, protocol.KindLodged, address)
 	}
-	expectCount(t, &f, 1, 1)
+	expectCount(t, &f, host.Ring{Answered: 1})
 	leaveFrom(t, &f, protocol.KindLodged, 200)
-	expectCount(t, &f, 0, 0)
+	expectCount(t, &f, host.Ring{})
 }
 
 func TestTheSilenceOfVotersWhoShareAnAddressCounts(t *testing.T) {
@@ -94,5 +92,5 @@ func TestTheSilenceOfVotersWhoShareAnAddressCounts(t *testing.T) {
 	for range 3 {
 		dropIncoming(leaveFrom(t, &f, protocol.KindLodged, 202))
 	}
-	expectCount(t, &f, 4, 1)
+	expectCount(t, &f, host.Ring{Silent: 3, Answered: 1})
 }

@@ -170,14 +170,13 @@ func TestDialsThatGetStuckMarkTheSeal(t *testing.T) {
 // The way passes packets without data, and so the ring. The dials of those who are kept out are found only after the answers.
 func TestDialsThatComeToNothingBringBackTheDoubtThatARingHasEnded(t *testing.T) {
 	t.Parallel()
-	const mended = defaultCloses + time.Minute
 	for _, cutOff := range []int{1, 4} {
 		for _, mute := range []bool{false, true} {
 			s, _ := rushEndingWith(t, cutOff)
 			cutVoters(s, faintFails, mended, slices.Concat(s.Voters[:30], s.Fillers)...)
 			addHonest(s, 10, faintFails+sec, townLastCall)
 			if mute {
-				each(s.Offices[leaf], func(m *world.Machine) { s.After(faintFails+15*sec, m.HearMuteDial) })
+				each(s.Offices[leaf], func(m *world.Machine) { s.After(faintFails+15*sec, m.FailDial) })
 			} else {
 				s.After(faintFails+15*sec, s.Offices[leaf][1].StickDial)
 			}
@@ -193,7 +192,7 @@ func TestScannersOfPortsMarkNoSeal(t *testing.T) {
 		s, last := rushEndingWith(t, 1)
 		loseGoodbyes(s, last[:lostGoodbyes]...)
 		for i := range scans {
-			s.After(faintFails+time.Duration(15+i)*sec, s.Offices[leaf][0].HearMuteDial)
+			s.After(faintFails+time.Duration(15+i)*sec, s.Offices[leaf][0].FailDial)
 		}
 		expectCleanAndOnTime(t, s)
 	}

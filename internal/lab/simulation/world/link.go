@@ -63,6 +63,10 @@ type Link struct {
 // The server accepts it after a round trip and a half, and has the first frame one later.
 func (w *World) Dial(to federation.ReplicaID, first []byte, client Client) *Link {
 	l := &Link{client: client, machine: w.machines[to], first: first, up: w.now}
+	if l.isFiltered(helloSize) && !l.isCut() {
+		l.stall()
+		return l
+	}
 	l.shakeHands(client.RoundTrip*3/2, func() { l.carry(&l.up, l.accept) })
 	return l
 }
@@ -142,6 +146,7 @@ func (l *Link) request() {
 // Send sends a frame to the server. The client must have been told Connected.
 func (l *Link) Send(frame []byte) {
 	if !l.clientClosed {
+		l.filter(frame)
 		l.toServer(FrameIn, frame, func(s Server) { s.Frame(l.conn, bytes.Clone(frame)) })
 	}
 }
@@ -172,9 +177,8 @@ func (l *Link) Abandon() {
 // carry has something arrive at one end, behind all that is on its way there.
 func (l *Link) carry(last *time.Duration, arrive func()) {
 	m, w := l.machine, l.machine.world
-	if !l.dead && l.isCut() {
-		l.dead, l.ending = true, host.Unreachable
-		w.After(timing.Unacked, l.closeServer)
+	if l.isCut() || l.isFiltered(1) {
+		l.stop()
 	}
 	if !l.dead && (m.dark || m.isolated > 0) {
 		l.dead = true
@@ -186,6 +190,14 @@ func (l *Link) carry(last *time.Duration, arrive func()) {
 	if !l.dead {
 		*last = l.arrival(last)
 		w.After(*last-w.now, arrive)
+	}
+}
+
+// stop has the packets of a connection stop for good.
+func (l *Link) stop() {
+	if !l.dead {
+		l.dead, l.ending = true, host.Unreachable
+		l.machine.world.After(timing.Unacked, l.closeServer)
 	}
 }
 
@@ -218,7 +230,7 @@ func (l *Link) closeServer() {
 	l.serverTurn(Disconnected, nil, func(s Server) {
 		l.serverClosed = true
 		if p := l.process; l.ending == host.Goodbye && l.served && !l.dead && p.farewells.Wants(p.Now()) {
-			p.farewells.Keep(l, p.Now())
+			p.farewells.Keep(l, l.source(), p.Now())
 			p.farewells.Shed(p.Now())
 		}
 		s.Disconnected(l.conn, l.ending)
@@ -251,6 +263,7 @@ func (p *process) Reply(conn host.Conn, frame []byte) {
 		if kind, _ := protocol.Split(frame); kind == protocol.KindReceipts || kind == protocol.KindLodged {
 			l.served = true
 		}
+		l.filter(frame)
 		l.toClient(func() { l.client.Frame(bytes.Clone(frame)) })
 	}
 }
@@ -260,26 +273,27 @@ func (p *process) Arriving(by time.Duration) bool {
 }
 
 // RingBack repeats its packet as TCP does, at gaps that double. A device forgets a connection a minute after it has left.
-func (p *process) RingBack() func() (rung, answered int) {
-	m, w, count := p.machine, p.machine.world, 0
-	var ring func(l *Link, gap time.Duration)
-	ring = func(l *Link, gap time.Duration) {
+func (p *process) RingBack() func() host.Ring {
+	p.farewells.Shed(p.Now())
+	m, w, devices := p.machine, p.machine.world, p.farewells.Take()
+	count := host.Ring{Silent: len(devices)}
+	var ring func(device host.Farewell[*Link], gap time.Duration)
+	ring = func(device host.Farewell[*Link], gap time.Duration) {
+		l := device.Conn
 		w.After(l.client.RoundTrip, func() {
 			switch {
 			case w.now-l.up >= time.Minute:
 			case l.isCut() || m.dark || m.isolated > 0:
-				w.After(gap, func() { ring(l, 2*gap) })
+				w.After(gap, func() { ring(device, 2*gap) })
 			default:
-				count++
+				device.CountAnswer(&count)
 			}
 		})
 	}
-	p.farewells.Shed(p.Now())
-	links := p.farewells.Take()
-	for _, l := range links {
-		ring(l, timing.Tick)
+	for _, device := range devices {
+		ring(device, timing.Tick)
 	}
-	return func() (int, int) { return len(links), count }
+	return func() host.Ring { return count }
 }
 
 func (p *process) Hangup(conn host.Conn) {

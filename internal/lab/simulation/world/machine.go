@@ -157,7 +157,7 @@ type process struct {
 	troubled   time.Duration // when it started, or last resumed
 	turnedAway time.Duration // when its overload last cost a voter a dial
 	stuckDial  time.Duration
-	muteDial   time.Duration
+	failedDial time.Duration
 
 	linked    []*process                        // those it has exchanged messages with
 	callers   map[federation.ReplicaID]*process // the last to send it a message, for each replica
@@ -170,19 +170,27 @@ func (p *process) alive() bool { return p.machine.process == p }
 func (p *process) Troubled() time.Duration   { return max(p.troubled, p.turnedAway) }
 func (p *process) TurnedAway() time.Duration { return p.turnedAway }
 func (p *process) StuckDial() time.Duration  { return p.stuckDial }
-func (p *process) MuteDial() time.Duration   { return p.muteDial }
+func (p *process) FailedDial() time.Duration { return p.failedDial }
 
-// HearMuteDial has the machine find that a dial from timing.Unacked ago has said nothing.
-func (m *Machine) HearMuteDial() {
+func (p *process) noteFailedDial(accepted time.Duration, isStuck bool) {
+	if isStuck {
+		p.stuckDial = accepted
+	} else {
+		p.failedDial = accepted
+	}
+}
+
+// FailDial has the machine find that a dial from timing.Unacked ago has said nothing.
+func (m *Machine) FailDial() {
 	if p := m.process; p != nil {
-		p.muteDial = p.Now() - timing.Unacked
+		p.noteFailedDial(p.Now()-timing.Unacked, false)
 	}
 }
 
 // StickDial has the machine find that a dial from timing.Unacked ago has got stuck before its join.
 func (m *Machine) StickDial() {
 	if p := m.process; p != nil {
-		p.stuckDial = p.Now() - timing.Unacked
+		p.noteFailedDial(p.Now()-timing.Unacked, true)
 	}
 }
 

@@ -22,6 +22,8 @@ type World struct {
 	spared     []int // by that
 	lostVoters []int // the addresses that are cut off by themselves
 	lostWays   []way // the routes of single addresses that are broken
+	filter     *filter
+	behindNAT  []int // the addresses that servers see as one
 
 	// Rand is the source of every choice that the world makes.
 	Rand *rand.Rand

@@ -20,7 +20,7 @@ type partings struct {
 
 	untold []loss // their packets stopped while there was no leader
 
-	stuckDial, muteDial time.Duration // the last of which a leader has been told
+	stuckDial, failedDial time.Duration // the last of which a leader has been told
 }
 
 type loss struct {
@@ -95,5 +95,5 @@ func (d *Door) tellStuckDial() {
 		}
 	}
 	tell(Stuck, d.Host.StuckDial(), &d.stuckDial)
-	tell(Mute, d.Host.MuteDial(), &d.muteDial)
+	tell(Failed, d.Host.FailedDial(), &d.failedDial)
 }

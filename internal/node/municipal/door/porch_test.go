@@ -69,7 +69,7 @@ func (p *porch) Hangup(c host.Conn)                      { p.hungUp[c] = true }
 func (p *porch) Troubled() time.Duration                 { return p.lastTrouble }
 func (p *porch) Room() host.Room                         { return nil }
 func (p *porch) StuckDial() time.Duration                { return 0 }
-func (p *porch) MuteDial() time.Duration                 { return 0 }
+func (p *porch) FailedDial() time.Duration               { return 0 }
 func (p *porch) TurnedAway() time.Duration               { return p.lastTrouble }
 func (p *porch) Work(work, done func())                  { work(); p.world.After(0, done) }
 func (p *porch) Arriving(time.Duration) bool             { return p.arriving }

@@ -12,7 +12,7 @@ import (
 // A ringing is the last that a leader has asked for.
 type ringing struct {
 	name  []byte // the leader's term, and the body of its note
-	count func() (rung, answered int)
+	count func() host.Ring
 }
 
 // ringBack says how many devices have answered so far. The leader repeats its note, and only a new one has any rung.
@@ -21,13 +21,13 @@ func (d *Door) ringBack(body []byte) {
 	if name := append(wire.AppendU64(nil, d.term), body...); !bytes.Equal(name, r.name) {
 		r.name, r.count = name, d.Host.RingBack()
 	}
-	rung, answered := r.count()
-	d.Outbox.Add(d.leader, Note{Kind: Rung, Body: append([]byte{byte(rung), byte(answered)}, body...)})
+	ring := r.count()
+	d.Outbox.Add(d.leader, Note{Kind: Rung, Body: append([]byte{byte(ring.Silent), byte(ring.Answered)}, body...)})
 }
 
 // ParseRung decodes the body of a Rung.
-func ParseRung(body []byte) (rung, answered int, asked []byte, ok bool) {
+func ParseRung(body []byte) (ring host.Ring, asked []byte, ok bool) {
 	r := wire.NewReader(body)
-	rung, answered, asked = r.U8(), r.U8(), r.Rest()
-	return rung, answered, asked, r.Done() == nil && answered <= rung && rung <= host.MaxFarewells
+	ring.Silent, ring.Answered, asked = r.U8(), r.U8(), r.Rest()
+	return ring, asked, r.Done() == nil && ring.Silent+ring.Answered <= host.MaxFarewells
 }

@@ -19,10 +19,6 @@ type hush struct {
 	weight    int
 	ofStopped int  // the part of that which is owed to stopped packets
 	cutOff    bool // it is too sudden to be a mere report
-	stuck     bool // dials in it show that the way carries no data
-	mute      int  // how many have said nothing
-
-	refuted *refuted // by a ring, or nil
 }
 
 // A hush of this weight is an interruption. One voter who hangs up or falls silent weighs half of it, since calm evenings
@@ -59,23 +55,18 @@ func (l *Line) missInHush(index int, how ending, goneBy time.Duration) {
 	}
 }
 
-// takeStuck takes a door's word that a dial has got stuck, unless a voter has got through since. Nobody knows
-// whose it was, so it weighs no more than a dropout. But it shows that the short packets of a ring prove nothing.
-//
-// A mute dial may be a scanner's, and weighs nothing. A few of them still void the ring, since a way that drops all data leaves no other trace.
-func (l *Line) takeStuck(note door.Note) {
-	h := &l.blackout.hush
-	if dial, err := door.ParseTrouble(note.Body, l.Host.Now()); err != nil || dial.Began < h.since {
+// takeFailedDial takes a door's word that a dial has come to nothing. Nobody knows whose it was. One that got stuck weighs
+// as much as a dropout, unless a voter has got through since. Any other may be a scanner's, and counts only against a ring.
+func (l *Line) takeFailedDial(note door.Note) {
+	dial, err := door.ParseTrouble(note.Body, l.Host.Now())
+	if err != nil {
 		return
 	}
-	if note.Kind == door.Mute {
-		h.mute++
-	} else if h.weight-h.ofStopped < suspectHush {
+	h, isStuck := &l.blackout.hush, note.Kind == door.Stuck
+	if isStuck && dial.Began >= h.since && h.weight-h.ofStopped < suspectHush {
 		l.addToHush(suspectHush / 2)
 	}
-	if h.stuck = h.stuck || note.Kind == door.Stuck || h.mute >= fewestMissed; h.stuck {
-		l.takeBackAnswers()
-	}
+	l.noteFailedDial(dial.Began, isStuck)
 }
 
 func (l *Line) addToHush(weight int) {
@@ -88,9 +79,6 @@ func (l *Line) addToHush(weight int) {
 	}
 	h.weight, l.stale = h.weight+weight, true
 }
-
-// forgetStopped takes the news that packets get through.
-func (h *hush) forgetStopped() { h.weight, h.ofStopped, h.cutOff = h.weight-h.ofStopped, 0, false }
 
 // rush is the span in which a floor of arrivals make an office busy.
 const rush = 10 * time.Second
@@ -117,7 +105,7 @@ func (l *Line) goneBy(v *voter, how ending) time.Duration {
 
 // noteHush enters the sign that the hush is, if it is one. An outage that is shorter than two dials keeps nobody out.
 func (l *Line) noteHush() {
-	switch h := &l.blackout.hush; {
+	switch h := l.standingHush(); {
 	case h.weight < suspectHush || l.Host.Now()-h.from < shutOut:
 	case h.cutOff:
 		l.suspect("a rush ended with stopped packets", shutting.CutOff, h.from)

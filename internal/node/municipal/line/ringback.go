@@ -5,118 +5,127 @@ import (
 	"time"
 
 	"referendum/federation"
+	"referendum/internal/node/host"
 	"referendum/internal/node/municipal/door"
 	"referendum/internal/timing"
 	"referendum/wire"
 )
 
-// This file ends a doubt that rests on stopped packets, where no further voter comes to end it.
+// This file sets aside a doubt that rests on stopped packets, where no further voter comes to end it.
 //
 // A last voter whose phone loses its signal looks just like the first victim of an outage, and a lost goodbye like a lost
-// receipt. But the doors keep the connections of their last finished voters half closed, and can ring those back. If their
-// devices answer, the voters' network works. That is a fact, and it can only end a doubt: silence changes nothing.
-// The interruption stays listed until then and is made up, since the network may only just have come back.
+// receipt. But the doors keep the connections of their last finished voters half closed, and can ring those back.
 //
-// An answer says nothing against voters who have hung up or fallen silent. Nor does it show that the way carries any data,
-// so all answers since the last voter was heard are void once a dial has got stuck.
+// A ring has no data, so its answers cannot show that anybody could vote. A dial begins with packets of the same kind, so they
+// show only this: whoever tries will reach a door, and either join or be seen to fail. The invariant follows from that.
+// Answers erase nothing, and count only while every device has answered and nobody is seen to try in vain.
+// The doubt itself stays as it is, also in the log, until the last punctual voter has had the time to be seen.
 
 // A ringback is one test of the voters' network. Its times are on the host's clock.
 type ringback struct {
-	stoppedAt time.Duration // when a voter's packets were last found stopped, or zero if that has been dealt with
+	stoppedAt time.Duration // when a voter's packets were last found stopped, or zero if there is no test
 	began     time.Duration // zero until the doors have been asked
 	askedAt   time.Duration
-	doors     [federation.MaxServers]struct{ rung, answered int }
+	doors     [federation.MaxServers]host.Ring
+
+	heardAt time.Duration // when the last voter before it was heard
+	through int           // how many had got through since the first loss
+	failed  int           // how many dials since that voter have come to nothing
 }
+
+// dialsOfOneVoter is how many a voter who is kept out makes in her first seconds. She goes on for as long as she stays.
+const dialsOfOneVoter = 3
 
 // noteStopped has a new test follow, since earlier answers may be from before that voter's network failed.
 func (l *Line) noteStopped() { l.blackout.ringback = ringback{stoppedAt: l.Host.Now()} }
 
 func (r *ringback) name() []byte { return wire.AppendU64(nil, uint64(r.began)) }
 
+// answers returns how many count. Those of voters who have got through since the
+// first loss do not, since they say nothing of the network that the missing are on.
+func (r *ringback) answers() (answered int) {
+	if r.began == 0 || r.failed >= dialsOfOneVoter {
+		return 0
+	}
+	for _, at := range r.doors {
+		if at.Silent > 0 {
+			return 0
+		}
+		answered += at.Answered
+	}
+	return max(answered-r.through, 0)
+}
+
+// standingHush and standingMissing return what is left of the two doubts beside those answers.
+func (l *Line) standingHush() hush {
+	h := l.blackout.hush
+	if l.blackout.ringback.answers() > 0 {
+		h.weight, h.ofStopped, h.cutOff = h.weight-h.ofStopped, 0, false
+	}
+	return h
+}
+
+func (l *Line) standingMissing() missing {
+	return l.blackout.missing.beside(l.blackout.ringback.answers(), l.Signer.ID().Replica)
+}
+
 // ringBack runs the test. A connection can be rung only once, so it waits until
 // the office has been quiet for so long that all who were cut off have been noticed.
 func (l *Line) ringBack() {
 	b, now := &l.blackout, l.Host.Now()
 	r := &b.ringback
-	if r.stoppedAt == 0 || !b.missing.out && b.hush.weight < suspectHush {
-		return
-	}
 	if r.began == 0 {
+		if r.stoppedAt == 0 || !b.missing.out && b.hush.weight < suspectHush {
+			return
+		}
 		if due := max(l.evening.spoke+noticing, r.stoppedAt) + timing.Pulse; now < due {
 			l.wakeIn(due - now)
 			return
 		}
-		r.began = now
+		r.began, r.heardAt, r.through = now, b.hush.since, len(b.missing.through)
 	}
-	if now >= r.askedAt+timing.Pulse {
-		if l.weighAnswers() || now >= r.began+timing.Ringing {
-			*r = ringback{}
-			return
+	switch {
+	case now < r.began+timing.Ringing:
+		if now >= r.askedAt+timing.Pulse {
+			r.askedAt = now
+			l.tellDoors(door.Note{Kind: door.Ring, Body: r.name()})
 		}
-		r.askedAt = now
-		l.tellDoors(door.Note{Kind: door.Ring, Body: r.name()})
+		l.wakeIn(r.askedAt + timing.Pulse - now)
+	case now >= r.began+timing.LongWait && l.calledBy(l.now().Add(-timing.LongWait), l.office.Lanes()&^l.Box.Closed()) == 0:
+		// Every punctual voter who stays has dialled since, so later dials are not theirs.
+		b.hush, b.missing, *r, l.stale = l.standingHush(), l.standingMissing(), ringback{}, true
 	}
-	l.wakeIn(r.askedAt + timing.Pulse - now)
 }
 
 // takeRung takes a door's count.
 func (l *Line) takeRung(from int, body []byte) {
 	r := &l.blackout.ringback
-	if rung, answered, asked, ok := door.ParseRung(body); ok && r.began != 0 && bytes.Equal(asked, r.name()) {
-		r.doors[from].rung, r.doors[from].answered = rung, answered
+	if ring, asked, ok := door.ParseRung(body); ok && r.began != 0 && bytes.Equal(asked, r.name()) {
+		l.reweigh(func() { r.doors[from] = ring })
 	}
 }
 
-// weighAnswers ends the doubts that the answers so far refute, and reports whether it needs no more.
-// They refute none while the silent devices are so many that they could be those of one network.
-// Voters who have got through since the first loss may be among those who answer. They say nothing of the network that the missing are on.
-func (l *Line) weighAnswers() (done bool) {
-	b, rung, answered := &l.blackout, 0, 0
-	for _, at := range b.ringback.doors {
-		rung, answered = rung+at.rung, answered+at.answered
+// noteFailedDial counts a dial that has come to nothing. One in which the door has seen a packet stay lost is enough by itself.
+func (l *Line) noteFailedDial(accepted time.Duration, isStuck bool) {
+	if r := &l.blackout.ringback; r.began != 0 && accepted >= r.heardAt {
+		l.reweigh(func() {
+			if r.failed++; isStuck {
+				r.failed += dialsOfOneVoter
+			}
+		})
 	}
-	rung, answered = rung-len(b.missing.through), answered-len(b.missing.through)
-	if b.hush.stuck || answered <= 0 || float64(rung-answered) >= oneNetwork*float64(rung) {
-		return false
-	}
-	b.keepRefuted()
-	b.hush.forgetStopped()
-	done = b.missing.forgetStopped(answered, l.Host.Now())
-	if l.stale = true; done {
-		l.Host.Log().Info("the devices of voters who had finished have answered, so their network works", "rung", rung, "answered", answered)
-	}
-	return done
 }
 
-// refuted are the doubts as they stood before answers were weighed against them.
-type refuted struct {
-	missing   missing
-	ofStopped int
-	cutOff    bool
-}
-
-func (b *blackout) keepRefuted() {
-	if b.hush.refuted == nil {
-		b.hush.refuted = new(refuted)
+// reweigh makes a change to the test, and logs it if the answers begin or cease to count.
+func (l *Line) reweigh(change func()) {
+	r := &l.blackout.ringback
+	before := r.answers()
+	change()
+	switch after := r.answers(); {
+	case before == 0 && after > 0:
+		l.Host.Log().Info("the devices of voters who had finished have answered, so whoever dials will be seen", "answered", after)
+	case before > 0 && after == 0:
+		l.Host.Log().Info("dials fail or a device is silent, so the answers of the others count no more", "answered", before)
 	}
-	r := b.hush.refuted
-	if b.missing.out && b.missing.weight > r.missing.weight {
-		r.missing = b.missing
-	}
-	r.ofStopped, r.cutOff = r.ofStopped+b.hush.ofStopped, r.cutOff || b.hush.cutOff
-}
-
-// takeBackAnswers has those doubts stand again.
-func (l *Line) takeBackAnswers() {
-	b := &l.blackout
-	r, h := b.hush.refuted, &b.hush
-	if r == nil {
-		return
-	}
-	if r.missing.out && (r.missing.certain || !b.missing.certain) {
-		b.missing = r.missing
-	}
-	l.addToHush(r.ofStopped)
-	h.ofStopped, h.cutOff, h.refuted = h.ofStopped+r.ofStopped, h.cutOff || r.cutOff, nil
-	l.Host.Log().Info("a dial has got stuck, so the answers of voters' devices show nothing")
+	l.stale = true
 }
