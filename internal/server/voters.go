@@ -45,7 +45,7 @@ func (s *server) serveVoter(socket *transport.WebSocket, c *admission.Client) {
 	opening.Accepted, opening.Held = opening.Accepted+waited, opening.Held+waited
 	_ = c.SetReadDeadline(time.Time{}) // from here on the node keeps the time
 	socket.OfferTo(&t.farewells)
-	opening.Proxied = s.admission.Gate != nil && s.admission.Gate.IsBehindProxy() || t.farewells.IsShared(c.RemoteAddr())
+	opening.Proxied = s.admission.Gate != nil && s.admission.Gate.IsBehindProxy() || t.farewells.IsShared(c.Wire.RemoteAddr()) // c itself hides the address
 	v := &visit{socket: socket, opening: opening, waiting: make(chan struct{}, 1)}
 	for {
 		v.waiting <- struct{}{}
