@@ -27,6 +27,18 @@
 
 **Cost.** Three idle connections of a scanner undo a ring, and the town then waits as if it had none.
 
-**What is left.** A new leader does not know which doubts its predecessor's ring had ended. Two stuck dials then still mark the seal, but do not hold the doors.
-
 **Tests.** `simulation.TestDialsThatComeToNothingBringBackTheDoubtThatARingHasEnded` and `transport.TestTheSilenceOfVotersWhoShareAnAddressCounts`.
+
+## Three more behind those fixes
+
+**Found by** a third model, by reading those two fixes. It then showed each in the simulator, where the town closed on 11 to 14 punctual voters.
+
+| Case | Cause |
+| --- | --- |
+| The filter again, and the leader fails after the answers | The answers had erased the doubt from the log, and only that leader's memory could bring it back |
+| The filter again, and one voter on another network is heard after the answers | She ended the hush, and with it the copy of the doubt about four voters who were cut off |
+| The carrier again, with 1 or 3 of the last 30 voters | Up to an eighth of the devices could be silent |
+
+**Fix.** [One invariant](../ringing-back.md#one-invariant-in-place-of-the-guards) replaces the copy of the doubt, the rule for taking answers back, and the eighth. That page has its cost. A dial now also counts as failed if it ends in under 3 s, as it does where a filter resets it.
+
+**Tests.** `simulation.TestANewLeaderInheritsTheDoubtAndNotTheAnswers`, `TestAVoterOnAnotherNetworkMakesNoAnswersFinal`, `TestACarrierOfAnySizeIsMissedByItsSilence` and `server.TestADialThatEndsAtOnceHasFailed` fail without it. `TestFilteredEvenings` plays random filters.
