@@ -159,7 +159,9 @@ func TestDialsThatGetStuckMarkTheSeal(t *testing.T) {
 			if c.heardSince {
 				arriving(s, faintFails+time.Minute, 20*time.Millisecond)
 			}
-			s.Pass(defaultCloses + defaultOvertime + 3*sec)
+			if s.Pass(defaultCloses + 3*sec); c.lostGoodbyes > 0 {
+				s.Pass(defaultOvertime) // a rush has ended with stopped packets, and that holds the doors
+			}
 			if seal := s.Seal(leaf, 0); seal.IsMarked() != c.marked {
 				t.Errorf("the seal has cut-short %d, and lists %v", seal.CutShort, seal.Evening.Since(federationtest.Opens))
 			}
