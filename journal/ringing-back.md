@@ -30,6 +30,8 @@ The leader has that done when a doubt rests on stopped packets and nobody has be
 | Four answers make up for one of several who went missing together | As four voters do. Nobody need make up for a voter who was served, since she has no reason to come back |
 | A further voter whose packets stop needs a new test | Earlier answers may be from before her network failed |
 
+That table is the first design. [One invariant](#one-invariant-in-place-of-the-guards) has since replaced the eighth, and answers no longer erase a doubt.
+
 ## What it gains
 
 `TestOrdinaryEvenings` has voters come until last call, and nobody after it. The packets of 2% stop for good while they vote. In the first two rows the closing time is 2 min after last call. The last has the default times, and another 2% lose their goodbyes.
@@ -49,12 +51,40 @@ On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her
 - **A voter who is cut off also falls silent,** and could be missed for that, which no answer refutes. That marked 2 of 500 evenings. The leader now remembers that her packets have stopped.
 - **A check then found [three ways](bugs/ring-ended-a-true-doubt.md) in which answers ended a true doubt.** The figures above are from before those fixes.
 
+## One invariant in place of the guards
+
+Checks found [eight ways](bugs/ring-ended-a-true-doubt.md) in which answers ended a true doubt, and the first five each got a guard. All had one mistake in common: we took an answer to show that voters could vote, and erased the doubt for it.
+
+An answer shows less. A FIN has no data, and nor have the first packets of a dial. So where all devices answer, a voter who dials will reach a door, and there she joins or is seen to fail. A ring thus turns an outage that cannot be seen into one that can. The invariant is that **answers erase nothing, and count only while no device is silent and nobody is seen to try in vain.** The leader works out what is left of a doubt each time it needs that. So nothing has to be taken back, and the log has the doubt for the next leader. Only a minute after last call is it forgotten.
+
+All numbers are from the simulator. The calm evenings are those of `TestOrdinaryEvenings`, with both patiences. In the third column each device also fails to answer with a chance of 2%, which is a guess at real phones. The last column is `TestFilteredEvenings`, and the small carriers of `TestACarrierOfAnySizeIsMissedByItsSilence`.
+
+| Option | Calm evenings marked | The same, with 2% silent | Lost with no mark |
+| --- | --- | --- | --- |
+| No ring: `ringBack` returns at once | 14 of 100 | The same | Neither carrier. Random filters were not played |
+| [A guard for each case](ringing-back-guards.patch) | Not played again | Not played | 8 of 100 filters, and both carriers |
+| [The invariant, but an eighth may be silent](ringing-back-eighth.patch) | Not played | 0 of 100 | Both carriers. Random filters were not played |
+| **The invariant** | **0 of 1,000** | 6 of 100 | **0 of 100 filters, and neither carrier** |
+
+None of those calm evenings closed late. We chose the last row, since a needless mark is better than a lost voter. **Its zero holds only if every finished device answers.** With 2% silent the ring still saves about half of the needless marks, and we have not measured real devices.
+
+| Not built | Why |
+| --- | --- |
+| A ring with data of full size | A device whose program has closed the connection answers data with a reset, which a firewall can send too. And no kernel sends a long packet back. It would take clients that stay connected |
+| Weighing networks by their voters | With no silence allowed there is nothing to weigh, and an address does not say which network it is on |
+| Ending the doubt only a minute after last call, with no answers counting before | It is simpler still. But the seal would list an interruption that reaches past last call, which waives a `deadline`, and a town with short times would close a minute late |
+
+**A stranger** cannot raise a doubt with unfinished dials. Three of them can keep one that a voter's stopped packets have raised, and the town then waits as it would without a ring. Under the guards he could do that until the close, and now only until a minute after last call. In return, a dial now counts however soon it ends.
+
+**A way that loses only long packets** needs no ring to lose voters. With limits of 576 and 1,200 bytes, [stuck dials](bugs/signs-that-reached-no-seal.md) mark the seal on real processes, and about 100 voters are still not served. To hold the doors for such dials would let any stranger hold every total. Dials that show no lost packet mark nothing, since a health check makes the same, and `TestDialsThatSayNothingMarkTheSeal` has that case of *outage-without-a-trace*.
+
 ## What it costs
 
 - A door holds up to 32 descriptors for up to 45 s, and as many again while it rings. They come out of the 512 that are kept spare.
 - A kept connection costs about one packet more, since the goodbye is acknowledged by itself. A busy door keeps two a second.
 - Such a voter's WebSocket gets no close frame, because a device that has closed its end would answer that with a reset. No client waits for one.
-- **A doubt can now end that was right.** That takes a network which fails under fewer than an eighth of the last voters, or one that fails again just after the answers, and nobody heard afterwards. One voter who got through on another network has always ended a faint sign in the same way.
+- **A doubt can now end that was right.** That takes a network on which none of the rung devices is, one that fails again after the answers, or one that passes them and lets no new connection reach a door. A filter that resets a dial within its first second is of the last kind, since the kernel hands a door no silent connection before then. One voter who got through on another network has always ended a faint sign in the same way.
+- A failover between the ring and a minute after last call brings the doubt back, with nobody left to ring.
 - A lying door can claim answers. It could already claim a voter's goodbye or join.
 
 ## What is left
@@ -66,6 +96,6 @@ On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her
 | Nobody finished in the 45 s before the last voter, as in a village late in the day | There is nobody to ring |
 | The last voters hang up together, or fall silent | A failed proxy looks the same, and would answer |
 | Several held voters are cut off | A held voter who stays has no farewell |
-| Last call is only seconds before the closing time | The doubt ends about 7 s after the last voter, and that span is still made up. In `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` the close is 18 s late and clean, where it was 30 s late and marked |
+| Last call is only seconds before the closing time | The doubt ends about 7 s after the last voter, and that span is still made up. In `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` the close is 17 s late and clean, where it was 30 s late and marked |
 
-We have not measured how many real devices answer. A carrier's router may forget a half-closed connection sooner than a kernel does. If an eighth do, towns are marked as they were before.
+We have not measured how many real devices answer. A carrier's router may forget a half-closed connection sooner than a kernel does. If one does, towns are marked as they were before.
