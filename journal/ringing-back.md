@@ -83,7 +83,7 @@ None of those calm evenings closed late. We chose the last row, since a needless
 - A door holds up to 32 descriptors for up to 45 s, and as many again while it rings. They come out of the 512 that are kept spare.
 - A kept connection costs about one packet more, since the goodbye is acknowledged by itself. A busy door keeps two a second.
 - Such a voter's WebSocket gets no close frame, because a device that has closed its end would answer that with a reset. No client waits for one.
-- **A doubt can now end that was right.** That takes a network on which none of the rung devices is, one that fails again after the answers, or one that passes them and lets no new connection reach a door. A filter that resets a dial within its first second is of the last kind, since the kernel hands a door no silent connection before then. One voter who got through on another network has always ended a faint sign in the same way.
+- **A doubt can now end that was right.** That takes a network on which none of the rung devices is, one that fails again after the answers, or one that passes them and lets no new connection reach a door. A filter that resets a dial before any of its data has arrived is of the last kind, since the kernel keeps a silent connection from the door for a second. One voter who got through on another network has always ended a faint sign in the same way.
 - A failover between the ring and a minute after last call brings the doubt back, with nobody left to ring.
 - A lying door can claim answers. It could already claim a voter's goodbye or join.
 

@@ -39,6 +39,6 @@
 | The filter again, and one voter on another network is heard after the answers | She ended the hush, and with it the copy of the doubt about four voters who were cut off |
 | The carrier again, with 1 or 3 of the last 30 voters | Up to an eighth of the devices could be silent |
 
-**Fix.** [One invariant](../ringing-back.md#one-invariant-in-place-of-the-guards) replaces the copy of the doubt, the rule for taking answers back, and the eighth. That page has its cost. A dial now also counts as failed if it ends in under 3 s, as it does where a filter resets it.
+**Fix.** [One invariant](../ringing-back.md#one-invariant-in-place-of-the-guards) replaces the copy of the doubt, the rule for taking answers back, and the eighth. That page has its cost. A dial now also counts as failed if it ends in under 3 s, as it does where a filter resets it in mid-handshake.
 
 **Tests.** `simulation.TestANewLeaderInheritsTheDoubtAndNotTheAnswers`, `TestAVoterOnAnotherNetworkMakesNoAnswersFinal`, `TestACarrierOfAnySizeIsMissedByItsSilence` and `server.TestADialThatEndsAtOnceHasFailed` fail without it. `TestFilteredEvenings` plays random filters.
