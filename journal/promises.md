@@ -274,7 +274,9 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Yes: stricter than before, but telling the doors of the proxy **hides a loss**. Without that line, seeds 24, 49 and 107 of 200 lose 5 to 8 punctual voters under a seal with no mark, although one voter had shown the outage. That is the first case of *outage-without-a-trace*, behind a proxy that the door does not know |
 | The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Yes, by reading: stricter on marks, and **looser** on waits, by exactly the one that the guarantees allow. Every other excuse is still off with these times |
 | `transport.TestAProxyIsNotRungInPlaceOfItsVoters` | It demanded that a shared address be not rung, which [hid a failed carrier](bugs/ring-ended-a-true-doubt.md#two-more-ways) | As `TestAProxyDoesNotAnswerInPlaceOfItsVoters`, the same numbers once the answers have come | Yes, by reading: the same numbers |
-| `TestDialsThatGetStuckMarkTheSeal`, which is new | It wanted each seal 3 s after the closing time. A stuck dial now voids a ring, so in one of its four cases the office rightly waits | The same marks, by the hard stop. That is **looser** than the other three cases need | Not yet |
+| `TestDialsThatGetStuckMarkTheSeal`, which is new | It wanted each seal 3 s after the closing time. A stuck dial now voids a ring, so in one of its four cases the office rightly waits | The same marks, by the hard stop in that case, and after 3 s as before in the other three | Not yet |
+| The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | Answers [now count as they come](ringing-back.md#one-invariant-in-place-of-the-guards), and not a second later | The test is unchanged, and still fails. Its mark expects a close that is 17 s late, and not 18 s | Not yet |
+| The three tests of the ring in `transport` | A ring now counts silent devices, and not all that were rung | The same numbers in that form | Not yet |
 | `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Yes: it has that case again |
 
 ## A promise that the firm deadline has narrowed
