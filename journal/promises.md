@@ -274,9 +274,9 @@ A model that had not written the pace found both. It also read three of the repl
 | `TestLongOutages` | It only logged, and needed a flag | A mark wherever a voter is lost and a door had a sign. Its doors know of the proxy whose failure it plays. CI plays 200 seeds | Yes: stricter than before, but telling the doors of the proxy **hides a loss**. Without that line, seeds 24, 49 and 107 of 200 lose 5 to 8 punctual voters under a seal with no mark, although one voter had shown the outage. That is the first case of *outage-without-a-trace*, behind a proxy that the door does not know |
 | The oracle with the default times | It excused no wait, although the guarantees allow one for twenty liars. It excused a mark for one refused liar | One way back after the last of twenty liars whom the seal lists as `cut-off`, and a mark only for three liars. CI plays 500 towns, and 200 with a short patience | Yes, by reading: stricter on marks, and **looser** on waits, by exactly the one that the guarantees allow. Every other excuse is still off with these times |
 | `transport.TestAProxyIsNotRungInPlaceOfItsVoters` | It demanded that a shared address be not rung, which [hid a failed carrier](bugs/ring-ended-a-true-doubt.md#two-more-ways) | As `TestAProxyDoesNotAnswerInPlaceOfItsVoters`, the same numbers once the answers have come | Yes, by reading: the same numbers |
-| `TestDialsThatGetStuckMarkTheSeal`, which is new | It wanted each seal 3 s after the closing time. A stuck dial now voids a ring, so in one of its four cases the office rightly waits | The same marks, by the hard stop in that case, and after 3 s as before in the other three | Not yet |
-| The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | Answers [now count as they come](ringing-back.md#one-invariant-in-place-of-the-guards), and not a second later | The test is unchanged, and still fails. Its mark expects a close that is 17 s late, and not 18 s | Not yet |
-| The three tests of the ring in `transport` | A ring now counts silent devices, and not all that were rung | The same numbers in that form | Not yet |
+| `TestDialsThatGetStuckMarkTheSeal`, which is new | It wanted each seal 3 s after the closing time. A stuck dial now voids a ring, so in one of its four cases the office rightly waits | The same marks, by the hard stop in that case, and after 3 s as before in the other three | Yes, by reading: three cases are as strict again. The fourth allows the wait that a voided ring costs |
+| The mark of `TestLostGoodbyesDoNotHoldAnOfficeUntilItsHardStop` | Answers [now count as they come](ringing-back.md#one-invariant-in-place-of-the-guards), and not a second later | The test is unchanged, and still fails. Its mark expects a close that is 17 s late, and not 18 s | Yes: the demand is unchanged, and the close is a second less late |
+| The three tests of the ring in `transport` | A ring now counts silent devices, and not all that were rung | The same numbers in that form | Yes, by reading: the same numbers |
 | `TestAnOutageInDoubtIsMadeUpUnderTheDefaultPlan` | It had lost its case of ten minutes | That case too | Yes: it has that case again |
 
 ## A promise that the firm deadline has narrowed
@@ -332,10 +332,10 @@ Two doubts led to no change. *restore-unnoticed* still reaches its state with si
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `simulation.TestPlantedBugsAreCaught`, "a token counted twice" and "a token counted in two batches" | Their patches no longer fitted, and a holder now refuses such a log before any seal shows it | The same words from the same tests, with the holders' audit switched off by the same patch | Not yet |
+| `simulation.TestPlantedBugsAreCaught`, "a token counted twice" and "a token counted in two batches" | Their patches no longer fitted, and a holder now refuses such a log before any seal shows it | The same words from the same tests, with the holders' audit switched off by the same patch | Yes, by reading: as strict. The holder is a second guard, which the patch must take out for the oracle to see the first |
 
 ### A test of the page that changed with the accomplice
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `page.TestBrowser`, "cheating devices" | It demanded that an accomplice's ballot displaces the voter's, which is [the bug](bugs/accomplice-takes-the-token-first.md) | The same as before under manifest 6. In a new vote, that her ballot counts with her choice, and that the total has it | Not yet |
+| `page.TestBrowser`, "cheating devices" | It demanded that an accomplice's ballot displaces the voter's, which is [the bug](bugs/accomplice-takes-the-token-first.md) | The same as before under manifest 6. In a new vote, that her ballot counts with her choice, and that the total has it | Yes, by reading: stricter. The old demand runs under manifest 6 |
