@@ -71,3 +71,29 @@ This is open. With 8 s after last call, a narrow link can first show as a lull. 
 **The voter at a door that is cut off is a limit.** The other servers get the same input as if that replica were dead, and it may never come back. So no wait decides it, and she was given no ticket.
 
 **The second device and the clock that is set stay bugs.** The two runs are the same for today's programs. But each has a way out that was named and not built: her own word, which the office already takes from her device, and a steady clock. So each has a marked test.
+
+Another such model read the remaining arguments. None of them shows that no fix exists.
+
+| Case | Verdict |
+| --- | --- |
+| Village 5000379 | A real attempt has failed, for a sound reason: a hidden loss is worse than a late total. A way out is named and not built, so it stays a marked bug. It is a regression since 0.10.0 |
+| One voter who is cut off as the leader dies | A trade against needless marks, which the patch shows to be possible. It stays a bug |
+| Forty liars | Sound, since twenty honest voters send the same bytes. The oracle allows a wait that it did not allow before |
+| A lull that a liar ends | The excuse is still wider than in 0.10.0, and rests partly on the office's own seal. So that part of the aim is not met |
+| A trickle behind a lull | The same bytes come only until the doors shut, and a mark needs no wait. It is rightly called open |
+
+## What a false sign does to a deadline
+
+That model also played calm towns with a `deadline` on real processes, with 105 s after last call. Each town had one event in the half minute before the deadline, and then latecomers. All sealed on time and with no mark.
+
+| Event | Latecomers |
+| --- | --- |
+| None, also with one address for all voters, or with a dead replica | Refused |
+| Health checks, and connections that say nothing | Refused |
+| The last voter hangs up, or her packets stop | Refused |
+| One abandoned TLS handshake | Refused |
+| **Two abandoned TLS handshakes,** which need no credential | **Counted** |
+| **The last voter hangs up, and shares her address** | **Counted** |
+| **Her packets stop, at doors that get health checks** | **Counted** |
+
+In the last three the seal lists a `reported` interruption, so the guarantee holds to the letter. But nobody was kept out, and the cost of [those signs](bugs/signs-that-reached-no-seal.md) had been given only as a needless mark. We tried no fix. A way that loses long packets gives the same stuck dials, and without the waiver its voters would be refused on a second device. It is *false-sign-waives-the-deadline*.

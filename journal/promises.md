@@ -316,8 +316,8 @@ A model that had not written the pace found both. It also read three of the repl
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `correction.TestAMoversPaperBallotFollowsHerIntoACorrection` | It demanded that the town which has her ballot leave her off its roll once her last town has cancelled her, which is [the bug](bugs/correction-shut-out-a-cancelled-mover.md) | That she stays on paper there, and that her row has the cancellation, which bars every further ballot. Its other demands are the same | Not yet |
-| `TestLodgeAndVerify` | It demanded status 4 of a `vote` that had no time to ask, which is [the bug](bugs/commands-misjudged-a-held-ballot.md) | Status 3 there, with the wallet's state still printed, and status 4 once the office answers | Not yet |
+| `correction.TestAMoversPaperBallotFollowsHerIntoACorrection` | It demanded that the town which has her ballot leave her off its roll once her last town has cancelled her, which is [the bug](bugs/correction-shut-out-a-cancelled-mover.md) | That she stays on paper there, and that her row has the cancellation, which bars every further ballot. Its other demands are the same | Yes, by reading: the old demand was the bug, and the new one checks her fate, her row and her places |
+| `TestLodgeAndVerify` | It demanded status 4 of a `vote` that had no time to ask, which is [the bug](bugs/commands-misjudged-a-held-ballot.md) | Status 3 there, with the wallet's state still printed, and status 4 once the office answers | Yes, by reading: stricter, since it has both cases |
 
 ### Tests that were made stricter
 

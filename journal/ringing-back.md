@@ -78,6 +78,8 @@ None of those calm evenings closed late. We chose the last row, since a needless
 
 **A way that loses only long packets** needs no ring to lose voters. With limits of 576 and 1,200 bytes, [stuck dials](bugs/signs-that-reached-no-seal.md) mark the seal on real processes, and about 100 voters are still not served. To hold the doors for such dials would let any stranger hold every total. Dials that show no lost packet mark nothing, since a health check makes the same, and `TestDialsThatSayNothingMarkTheSeal` has that case of *outage-without-a-trace*.
 
+**A way that admits no dial breaks the invariant.** A model that had not written it showed that on real processes, with a filter that drops packets of over 56 bytes. That passes a FIN and no SYN. The town closed on time with no mark on 105 punctual voters, and listed two. Under the same filter 0.11.0, which has no ring, counts them all. So this loss is new, and `TestAWayThatAdmitsNoDialHidesNoLoss` is marked. Answers could end the wait after a rush that has stopped dead, and leave its mark. That has not been tried, and it would mark the calm rushes that end with a lost goodbye.
+
 ## What it costs
 
 - A door holds up to 32 descriptors for up to 45 s, and as many again while it rings. They come out of the 512 that are kept spare.

@@ -6,6 +6,7 @@ import (
 
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/voter"
 )
@@ -76,5 +77,31 @@ func TestALatecomerStaysLateOnceHerClockIsSet(t *testing.T) {
 		wantNotice(t, first, voter.NoNotice)
 		wantNotice(t, second, voter.NoNotice)
 		w.wantNotices(0)
+	}
+}
+
+// Nobody is kept out. Somebody without a credential only abandons some handshakes, and a latecomer is the next voter.
+func TestAStrangerWaivesNoDeadline(t *testing.T) {
+	t.Parallel()
+	const lastCall, deadline = 2 * time.Minute, closes - 2*time.Minute
+	spec := lanvaleSpec(federation.Version)
+	spec.Referenda = spec.Referenda[:park+1] // or the pool's voters would keep asking for the next, and be heard
+	spec.Referenda[rail].Firm, spec.Referenda[park].Firm, spec.Mixing.LastCall = true, true, lastCall
+	latecomerCounts := func(abandoned int) bool {
+		w := newVillageOf(t, federationtest.New(spec))
+		w.FillPool(home, 0, 0)
+		for i := range abandoned {
+			w.After(deadline-time.Duration(20-i)*time.Second-w.Now(), w.Offices[home][i].StickDial)
+		}
+		late := w.add(func(p *simulation.Plan) { p.Arrives = deadline + 20*time.Second - w.Now() })
+		w.Run(deadline + time.Minute - w.Now())
+		return resultOf(late, rail).Receipt != nil
+	}
+	if latecomerCounts(1) {
+		t.Fatal("one stuck dial is enough")
+	}
+	known.Bug(t, "false-sign-waives-the-deadline", "the latecomer counts")
+	if latecomerCounts(2) {
+		t.Error("the latecomer counts")
 	}
 }
