@@ -44,6 +44,8 @@ That table is the first design. [One invariant](#one-invariant-in-place-of-the-g
 
 On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her-signal.py) had both towns wait until their hard stop and say `cut-short`. Both now close on time with no mark. Its twin, in which the whole network fails, still counts all twenty who were kept out.
 
+That script, and `voters-lost-goodbye-holds-a-calm-town`, give all voters one address. Since answers from a shared address count for nothing, they no longer show this as they stand. The second also cuts off every voter's device, and not only the last.
+
 ## What failed on the way
 
 - **Eight farewells were too few.** In a small town all voters use one door, and three to five dropouts among the last fifty take 12 to 20 answers.
@@ -73,6 +75,8 @@ None of those calm evenings closed late. We chose the last row, since a needless
 | A ring with data of full size | A device whose program has closed the connection answers data with a reset, which a firewall can send too. And no kernel sends a long packet back. It would take clients that stay connected |
 | Weighing networks by their voters | With no silence allowed there is nothing to weigh, and an address does not say which network it is on |
 | Ending the doubt only a minute after last call, with no answers counting before | It is simpler still. But the seal would list an interruption that reaches past last call, which waives a `deadline`, and a town with short times would close a minute late |
+
+**The premise has a gap, and it loses voters.** A further check had a filter drop all packets over 56 bytes, which stops data and a dial's first packet, and passes a ring. On real processes the town closed on 105 punctual voters with no mark, and 0.11.0 counts them all. The doors get the same bytes as on a calm evening whose last voter loses her signal, so no ring can be right in both. [This patch](ringing-back-keeps-the-mark.patch) lets answers end the wait for a rush that has stopped dead, but not its mark. It marks 2 of 400 calm evenings, and every rush that ends with a lost goodbye before last call, so `TestOrdinaryEvenings` and `TestLostGoodbyesAtTheEndOfARushHoldNoTotalAndMarkNoSeal` fail. It was not played against that filter, and does nothing for a town without a rush. Only the first row of the table above is sound in this case too. It stays open under *outage-without-a-trace*.
 
 **A stranger** cannot raise a doubt with unfinished dials. Three of them can keep one that a voter's stopped packets have raised, and the town then waits as it would without a ring. Under the guards he could do that until the close, and now only until a minute after last call. In return, a dial now counts however soon it ends.
 

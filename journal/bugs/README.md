@@ -450,6 +450,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [Answers to a ring ended a doubt that was true](ring-ended-a-true-doubt.md)
+- [A door looked for a shared address that it had hidden from itself](shared-address-was-never-found.md)
 - [A page that was named by its file had no waiting room](room-at-no-address.md)
 - [The waiting room let its crowd go when doors dropped dials](room-emptied-itself.md)
 - [The waiting room held voters at an idle town](room-held-voters-at-an-idle-town.md)

@@ -31,7 +31,7 @@
 
 ## Three more behind those fixes
 
-**Found by** a third model, by reading those two fixes. It then showed each in the simulator, where the town closed on 11 to 14 punctual voters.
+**Found by** a third model, by reading those two fixes. It then showed each in the simulator, where the town closed on 11 to 14 punctual voters. The first also lost 105 on real processes.
 
 | Case | Cause |
 | --- | --- |

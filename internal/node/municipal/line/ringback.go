@@ -20,6 +20,8 @@ import (
 // show only this: whoever tries will reach a door, and either join or be seen to fail. The invariant follows from that.
 // Answers erase nothing, and count only while every device has answered and nobody is seen to try in vain.
 // The doubt itself stays as it is, also in the log, until the last punctual voter has had the time to be seen.
+//
+// A filter that passes old connections' bare packets and no new connection breaks the premise. That is a case of outage-without-a-trace.
 
 // A ringback is one test of the voters' network. Its times are on the host's clock.
 type ringback struct {
