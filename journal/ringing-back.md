@@ -44,7 +44,7 @@ That table is the first design. [One invariant](#one-invariant-in-place-of-the-g
 
 On real processes, [last-voter-loses-her-signal.py](scripts/last-voter-loses-her-signal.py) had both towns wait until their hard stop and say `cut-short`. Both now close on time with no mark. Its twin, in which the whole network fails, still counts all twenty who were kept out.
 
-That script, and `voters-lost-goodbye-holds-a-calm-town`, give all voters one address. Since answers from a shared address count for nothing, they no longer show this as they stand. The second also cuts off every voter's device, and not only the last.
+That script, and `voters-lost-goodbye-holds-a-calm-town`, give all voters one address. Since answers from a shared address count for nothing, they no longer show this as they stand. The second also cuts off every voter's device, and not only the last. [A script with an address for each voter](scripts/calm-rush-with-own-addresses.py) does: the town lists 5.5 s, and closes on time with no mark.
 
 ## What failed on the way
 

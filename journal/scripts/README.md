@@ -13,6 +13,7 @@ Models that had not written the code made these. They are a record, and CI does 
 | [firewall-on-a-quiet-moment.py](firewall-on-a-quiet-moment.py) | An outage that [leaves no evidence](../tickets.md) |
 | [power-cut](power-cut) | [A power cut on many machines](../power-cut-runs.md). It needs no harness |
 | [last-voter-loses-her-signal.py](last-voter-loses-her-signal.py) | A calm evening that [passed for an outage](../ringing-back.md). The model that fixed that bug wrote this one |
+| [calm-rush-with-own-addresses.py](calm-rush-with-own-addresses.py) | The same, with an address for each voter, as the ring now needs. The model that rewrote the ring wrote this one |
 
 Set `OPEN` to a patched copy of the harness, `SOURCE` to a checkout, and `OLD` to the program of 0.11.0. Then `repro.sh BINARY` exits with 1 if the bug shows, with 0 if it does not, and with 2 if it could not set up. `CONTROL=1` leaves the trigger out.
 
