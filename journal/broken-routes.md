@@ -6,7 +6,7 @@ Earlier storms cut whole machines, and mended every cut within seconds. So they 
 
 ## The storms
 
-`TestLastingBrokenRoutes` takes a federation of two to nine offices, with three or five replicas each, through these steps: keys, voters, an order at each town, the close, the seals, a return at each town, the returns at the district, and the certificate. Each step must end within 45 s. A request has ended only when a majority has confirmed it. No voter may go unserved, and the usual promises are checked after every turn.
+`TestLastingBrokenRoutes` takes a federation of two to nine offices, with three or five replicas each, through these steps: keys, voters, a look-up and an order at each town, the close, the seals, a return at each town, the returns at the district, and the certificate. Each step must end within 45 s. A request has ended only when a majority has confirmed it. No voter may go unserved, and the usual promises are checked after every turn.
 
 Routes break before or during each step, and none is mended until the certificate is served. `world.Routes` first draws for each office a majority, its *core*. Routes within a core hold, and so do those from a core to one majority of each other office. Officials reach only the core. Each voter reaches some majority, not always the core. Any other route may break: in one direction, in both, or with a refusal that the sender hears of. One strike in ten kills a replica outside the core instead.
 
@@ -41,15 +41,7 @@ The successor must be in a majority whose members all hear each other. To count 
 - **Starts.** The offices form before the first route breaks, and no replica restarts. A start must find out whether its disk is old, which takes whole keeper offices and not only majorities. A broken route counts there like a dead replica, so this is *restart-waits-for-witness-office*. To go on could lose ballots.
 - **Paths through a third machine.** If two offices are joined by only a single pair of replicas, nothing forwards between the rest.
 
-## Not finished
-
-[The patch](broken-routes.patch) has three small fixes. Their own tests pass, but the long tests and the 2,000 storms have not run with them.
-
-- A clerk's look-up at a stranded follower does not yet move the lead. A command that first needs a majority's answer to one can still wait. The storms get a step for that.
-- While a candidate waits for keepers, only it says so, and its voters say nothing.
-- A broken link to a batch's mixer ends the wait for a slow line (*lost-mix-waits-for-a-quiet-line*).
-
-Two things were noticed, and not changed:
+## Noticed
 
 - Followers keep an order to leave out a keeper that their leader has refused as needless. If that keeper dies later, they say that they reach enough keepers, and the leader hands over. That ends the order's occasion, so the office waits without a leader, where it would have waited with one.
 - `TestKeeperThatIsBackReplacesTheLastByNoOrder` passes only because the leader first proposes a list that leaves out the last of the returning keepers to answer. If it proposes their office's return instead, the order is neither refused nor carried out.

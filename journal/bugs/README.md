@@ -144,6 +144,10 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [A lying town could have any sum decrypted](false-closing.md)
+- [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
+- [A batch whose mixer had died waited for a quiet line](lost-mix-waited-for-a-quiet-line.md)
+- [While a candidate waited for keepers, its voters said nothing](voters-of-a-waiting-candidate-said-nothing.md)
+- [A lying leader could log a withdrawn ballot again](withdrawn-ballot-is-logged-again.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)

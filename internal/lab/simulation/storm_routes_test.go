@@ -24,7 +24,7 @@ func init() {
 	flag.Var(&routeSeeds, "routes", "the storms of broken routes to run, as FIRST-LAST or one number")
 }
 
-// routeCloses leaves each step before last call its whole patience.
+// routeCloses leaves the keys and the voters their whole patience before last call.
 const routeCloses = 3*patience + 20*time.Second
 
 // A routeStorm takes a vote from its opening to its certificate, while more and more routes break and none is mended.
@@ -130,6 +130,20 @@ func (s *routeStorm) vote() {
 	s.step("the voters", func() bool { return !slices.ContainsFunc(s.Voters, func(v *simulation.Voter) bool { return !v.Done }) })
 }
 
+// lookUp has each town's clerks ask about a resident, until they are answered from a log that has all the ballots.
+func (s *routeStorm) lookUp() {
+	for _, town := range s.towns {
+		var applied uint64
+		for _, n := range s.Running(town) {
+			applied = max(applied, n.Replica().Applied)
+		}
+		s.insist("a look-up", town, func(n simulation.Node) (bool, error) {
+			_, err := n.Rights(s.Federation.Rolls[town].Key(0))
+			return err == nil && n.Replica().Applied >= applied, err
+		})
+	}
+}
+
 // certify files each town's return, and then the district's certificate.
 func (s *routeStorm) certify() {
 	f, top := s.Federation, s.Manifest.Top
@@ -166,6 +180,7 @@ func (s *routeStorm) run() error {
 	s.found()
 	s.step("the keys", func() bool { return !slices.ContainsFunc(s.towns, func(town int) bool { return s.Keys(town) == nil }) })
 	s.vote()
+	s.lookUp()
 	var orders []*record.Order
 	for _, town := range s.towns {
 		cancellation := record.Cancellation{Credential: s.Federation.Rolls[town].Key(0), Cause: record.Died}

@@ -214,7 +214,6 @@ func TestKeepersThatStallOnceCostAThinLineNoFurtherCopies(t *testing.T) {
 
 // On a full machine some long message is always slow, although the line has room.
 func TestABatchWhoseMixerDiesGoesToAnotherWhileOtherMessagesAreSlow(t *testing.T) {
-	known.Bug(t, "lost-mix-waits-for-a-quiet-line", `the batch was mixed \S+ after its mixer died`)
 	s := newUplinkTown(t, 1, 3, 200, 10*time.Minute)
 	s.Pass(5 * sec)
 	var died time.Duration

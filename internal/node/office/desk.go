@@ -79,7 +79,7 @@ func (n *Node) deskStatus(lane int) *api.DeskStatus {
 
 // currentBox is [Node.ballotBox] for what orders can change after the seals. A retired replica's disk may be older than those.
 func (n *Node) currentBox() (*ballotbox.Box, error) {
-	if n.municipal != nil && n.replica.Retired() {
+	if n.replica.Wanted(); n.municipal != nil && n.replica.Retired() {
 		return nil, api.ErrNotReady
 	}
 	return n.ballotBox()

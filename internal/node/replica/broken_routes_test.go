@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,4 +111,19 @@ func TestLeaderLeavesOutNoKeeperThatAFollowerReaches(t *testing.T) {
 	g.keepBusy(10 * time.Second)
 	g.machines[0].Kill()
 	g.commit("a")
+}
+
+func TestEveryReplicaSaysWhyItsOfficeElectsNobody(t *testing.T) {
+	for lost := 2; lost <= 4; lost++ {
+		g := newGroupIn(t, 1, newFederation(5, 3))
+		g.settle()
+		cutPower(g.keepers[:3*lost]...)
+		g.machines[0].Kill()
+		g.Run(10 * time.Second)
+		for i := 1; i <= 2; i++ {
+			if says := g.node(i).Status().Waiting; !strings.Contains(says, "keepers answer") {
+				t.Errorf("without %d keeper offices, replica %d says %q", lost, i, says)
+			}
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"referendum/internal/base/smallset"
 	"referendum/internal/node/disklog"
 	"referendum/internal/node/keeping"
 	"referendum/internal/timing"
@@ -87,6 +88,9 @@ func (r *Replica) hasNotBegunTerm() bool {
 // needsReading reports whether this replica has waited in vain for an election that only a reading could decide.
 func (r *Replica) needsReading() bool {
 	unreadable := !r.rule().IsRead(r.panel.those(r.inReach), r.depthNow())
+	if lacks := r.electLacks(); lacks.Has(needClaim) {
+		return !r.couldWin(lacks, r.panel.those(r.inReach))
+	}
 	if r.isClaiming() {
 		return r.host.Now()-r.consent.claimedAt >= overdue || r.consent.basis == keeping.Fence && unreadable
 	}
@@ -108,11 +112,19 @@ func (r *Replica) elect() int {
 	return NoLeader
 }
 
+// electLacks returns what a peer that has a majority's votes says that it lacks.
+func (r *Replica) electLacks() smallset.Set {
+	if candidate := r.elect(); r.isPeer(candidate) {
+		return r.peers[candidate].lacks
+	}
+	return 0
+}
+
 // heldUp reports whether the office's leader, or the one that it would elect, waits for keepers.
 func (r *Replica) heldUp() bool {
 	switch now := r.role(); now.leader {
 	case NoLeader:
-		return r.panel.told.Term > r.appliedTerm
+		return r.panel.told.Term > r.appliedTerm || r.electLacks().Has(needKeepers)
 	case r.id.Replica:
 		return true
 	default:

@@ -16,6 +16,8 @@ import (
 // mixing is the part of a job that gets a recorded batch mixed twice, and into the log.
 type mixing struct {
 	hasMixer   bool                         // somebody has been asked in this round
+	mixer      federation.ReplicaID         // who
+	isLost     bool                         // the link to that one has broken since, so no slow line is carrying the question or its reply
 	asked      map[int]int                  // how often each holder has been
 	owing      map[federation.ReplicaID]int // replies that were asked for; no others are checked
 	passedOnBy map[int]bool                 // the office's own replicas, in this round
@@ -49,11 +51,20 @@ func (x *Mixer) askToMix(j *job) {
 	chosen := slices.MinFunc(alive, func(a, b federation.ReplicaID) int {
 		return cmp.Or(cmp.Compare(j.asked[a.Office], j.asked[b.Office]), cmp.Compare(x.burden[a], x.burden[b]))
 	})
-	j.hasMixer = true
+	j.hasMixer, j.mixer, j.isLost = true, chosen, false
 	j.asked[chosen.Office]++
 	j.owing[chosen]++
 	x.burden[chosen]++
 	x.sendWithKeys(j, chosen, holder.Mix, x.Keys(), holder.MixQuestion(x.Keys(), j.batch, j.records, j.deposits))
+}
+
+// loseMixes notes that the link to a replica has broken, for each job that waits for its reply.
+func (x *Mixer) loseMixes(peer federation.ReplicaID) {
+	for _, q := range x.queues {
+		for _, j := range q.jobs {
+			j.isLost = j.isLost || j.hasMixer && j.mixer == peer && j.owing[peer] > 0
+		}
+	}
 }
 
 func (x *Mixer) takeReply(j *job, from federation.ReplicaID, reply []byte) {

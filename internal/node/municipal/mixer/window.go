@@ -108,7 +108,7 @@ func (x *Mixer) fitWindow(j *job) {
 
 // isUnderWay reports whether the line may still be carrying a step that began at some time.
 func (x *Mixer) isUnderWay(j *job, began time.Duration) bool {
-	if !x.Line.IsBusy() {
+	if !x.Line.IsBusy() || j.isLost && j.hasMixer && j.transcript == nil {
 		return false
 	}
 	keySets := (len(x.m.Recorders(x.self.Office)) + 1) * len(x.Box.Keys().Body())
