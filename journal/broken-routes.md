@@ -32,6 +32,7 @@ The command is `go test ./internal/lab/simulation -run TestLastingBrokenRoutes -
 | Hand over whenever a follower could take a stranded replica in | 4, since offices above the towns waited for relays that they do not have | It broke `TestOneBadLinkUnseatsNobody`, rightly: a handover voids runs, and near the close it costs 24 s. The code is today's, with `isStranded` true of every replica that is not linked to the leader |
 | Hand over only if the stranded replica has an errand to pass on | 2 | A replica that has not applied the close refuses a return as early, and so never passed it on |
 | Hand over if it has any request that it cannot confirm | 0 | Taken |
+| Hand over only for a request that its sender keeps repeating | See below | Taken later, since the row above [let the lead bounce](bugs/lead-moved-for-served-clients.md) |
 | Have peers forward the leader's messages | Not built | Links prove the sender only hop by hop. Each forwarded message would need a signature, and a liar could replay a dead leader's heartbeats |
 
 The successor must be in a majority whose members all hear each other. To count the peers that it hears is not enough with five replicas: the leader and its successor may each miss one, and only the one in such a majority can be needed.

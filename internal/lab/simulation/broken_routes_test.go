@@ -193,3 +193,30 @@ func TestAnOrderToLeaveOutAKeeperNeedsNoRouteToTheLeader(t *testing.T) {
 	}
 	voteAll(t, s, addHonest(s, 40, 0, time.Second), 20*time.Second)
 }
+
+// Clients ask all replicas side by side, and stop once a majority has answered.
+func TestClientsThatAreServedMoveNoLead(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	v.Pass(5 * time.Second)
+	leader := v.Leader(v.village)
+	breakRoutes(v, route{leader, followersOf(v, v.village)[:1]})
+	askAll := func(ask func(simulation.Node)) {
+		for range 3 {
+			each(v.Offices[v.village], func(m *world.Machine) { m.Turn(func() { ask(simulation.NodeOn(m)) }) })
+			v.Pass(200 * time.Millisecond)
+		}
+	}
+	for place := 30; place < 38; place++ {
+		credential := v.Federation.Rolls[v.village].Key(place)
+		order := recordtest.Signed(v.Federation, must.Get(record.NewCancellation(v.Manifest, v.village, record.Cancellation{Credential: credential, Cause: record.Died})))
+		askAll(func(n simulation.Node) { _, _ = n.Rights(credential) })
+		askAll(func(n simulation.Node) { _, _ = n.Order(order) })
+		if v.Leader(v.village) != leader {
+			t.Fatalf("the lead has moved by the order for resident %d", place)
+		}
+		if cancelled, _ := simulation.NodeOn(leader).Cancellation(credential); cancelled == nil {
+			t.Fatalf("resident %d is not cancelled", place)
+		}
+	}
+}

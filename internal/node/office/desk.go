@@ -2,6 +2,7 @@ package office
 
 import (
 	"slices"
+	"time"
 
 	"referendum/api"
 	"referendum/internal/node/municipal/ballotbox"
@@ -9,8 +10,34 @@ import (
 	"referendum/sig"
 )
 
+// insistentLookUps is more look-ups of one resident than a clerk's commands make within errandMemory while a majority answers them.
+const insistentLookUps = 10
+
+// lookUps counts how often each resident was lately looked up.
+type lookUps struct {
+	times map[int]int // by place on the roll
+	since time.Duration
+}
+
+// noteLookUp is [Node.isOverdue] for a look-up, whose copies cannot be told from new questions about the same resident.
+func (n *Node) noteLookUp(credential sig.PublicKey) {
+	if n.municipal == nil {
+		return
+	}
+	l, now := &n.lookUps, n.host.Now()
+	if l.times == nil || now >= l.since+errandMemory {
+		l.times, l.since = map[int]int{}, now
+	}
+	if voter, onRoll := n.municipal.roll.Index(credential); onRoll {
+		if l.times[voter]++; l.times[voter] >= insistentLookUps {
+			n.replica.Wanted()
+		}
+	}
+}
+
 // find returns the state of a municipal replica that has caught up, and a credential's place on its roll.
 func (n *Node) find(credential sig.PublicKey) (_ *ballotbox.Box, voter int, _ error) {
+	n.noteLookUp(credential)
 	box, err := n.currentBox()
 	if err != nil {
 		return nil, 0, err
@@ -79,7 +106,7 @@ func (n *Node) deskStatus(lane int) *api.DeskStatus {
 
 // currentBox is [Node.ballotBox] for what orders can change after the seals. A retired replica's disk may be older than those.
 func (n *Node) currentBox() (*ballotbox.Box, error) {
-	if n.replica.Wanted(); n.municipal != nil && n.replica.Retired() {
+	if n.municipal != nil && n.replica.Retired() {
 		return nil, api.ErrNotReady
 	}
 	return n.ballotBox()

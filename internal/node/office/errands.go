@@ -58,14 +58,19 @@ func (e *errands) isDue(errand []byte, now time.Duration) bool {
 	return isRepeat
 }
 
+// isOverdue is isDue at a follower. A sender asks all replicas, and stops once a majority has confirmed. So only
+// one that goes on may need this replica, and only that is worth a change of leader.
+func (n *Node) isOverdue(errand []byte) bool {
+	isOverdue := n.replica.Status().Leader != n.id.Replica && n.errands.isDue(errand, n.host.Now())
+	if isOverdue {
+		n.replica.Wanted()
+	}
+	return isOverdue
+}
+
 // passOn takes an errand that this replica has found neither done nor wrong.
 func (n *Node) passOn(kind byte, body []byte) {
-	n.replica.Wanted()
-	leader := n.replica.Status().Leader
-	if leader == n.id.Replica || leader == replica.NoLeader {
-		return
-	}
-	if errand := append([]byte{kind}, body...); n.errands.isDue(errand, n.host.Now()) {
+	if errand, leader := append([]byte{kind}, body...), n.replica.Status().Leader; n.isOverdue(errand) && leader != replica.NoLeader {
 		n.tellColleague(leader, errand)
 	}
 }
@@ -75,7 +80,7 @@ func (n *Node) passOnUnless(done bool, err error, kind byte, encode func() []byt
 	if !done && err == nil {
 		n.passOn(kind, encode())
 	} else if !done { // it may refuse only because it is behind
-		n.replica.Wanted()
+		n.isOverdue(append([]byte{kind}, encode()...))
 	}
 	return done, err
 }

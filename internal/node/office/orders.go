@@ -110,6 +110,7 @@ func (n *Node) Cancellation(credential sig.PublicKey) (*record.Order, error) {
 
 // FinalOrders implements public.Source.
 func (n *Node) FinalOrders() ([]*record.Order, error) {
+	n.replica.Wanted()
 	box, err := n.currentBox()
 	if err != nil {
 		return nil, err

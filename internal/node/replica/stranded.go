@@ -10,7 +10,7 @@ import (
 // A replica is stranded if it runs, and its route to the leader is broken in either direction. The leader can do without it, but
 // clients may not: those that reach only it and one follower of three never get the same answer from a majority.
 //
-// So a stranded replica that clients ask says that it lacks links. The lead then moves to a follower that belongs with it to a majority
+// So a stranded replica that clients keep asking says that it lacks links. The lead then moves to a follower that belongs with it to a majority
 // whose members all hear each other. Every message says whom its sender hears. Followers usually have nothing to tell each other,
 // so they greet their peers meanwhile. A broken route that no client minds unseats nobody.
 
