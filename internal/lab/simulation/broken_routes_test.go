@@ -92,17 +92,28 @@ func TestALoneReplicaOfAFailedProvinceHoldsNoTownBack(t *testing.T) {
 // askFollowers repeats a request to all replicas but the leader, as officials do who cannot reach that one.
 func askFollowers(v *twoPolls, what string, office int, ask func(simulation.Node) (bool, error)) {
 	v.t.Helper()
-	followers := followersOf(v, office)
-	for end := v.Now() + 5*time.Second; v.Now() < end; v.Pass(100 * time.Millisecond) {
+	askFor(v, 5*time.Second, what, followersOf(v, office), ask)
+}
+
+// askAcrossHandover leaves time to find that a route is broken, and to move the lead.
+func askAcrossHandover(v *twoPolls, what string, replicas []*world.Machine, ask func(simulation.Node) (bool, error)) {
+	v.t.Helper()
+	askFor(v, 10*time.Second, what, replicas, ask)
+}
+
+// askFor repeats a request until all of some replicas confirm it.
+func askFor(v *twoPolls, limit time.Duration, what string, replicas []*world.Machine, ask func(simulation.Node) (bool, error)) {
+	v.t.Helper()
+	for end := v.Now() + limit; v.Now() < end; v.Pass(100 * time.Millisecond) {
 		confirmed := 0
-		each(followers, func(m *world.Machine) {
+		each(replicas, func(m *world.Machine) {
 			m.Turn(func() {
 				if done, _ := ask(simulation.NodeOn(m)); done {
 					confirmed++
 				}
 			})
 		})
-		if confirmed == len(followers) {
+		if confirmed == len(replicas) {
 			return
 		}
 	}
@@ -219,4 +230,35 @@ func TestClientsThatAreServedMoveNoLead(t *testing.T) {
 			t.Fatalf("resident %d is not cancelled", place)
 		}
 	}
+}
+
+// strand breaks the route between an office's leader and one follower, and those from the leader to some others.
+func strand(v *twoPolls, office int, others ...*world.Machine) route {
+	return route{v.Leader(office), append(followersOf(v, office)[:1], others...)}
+}
+
+func TestAnExtensionIsNotedWhereAFollowerIsStranded(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	v.Pass(5 * time.Second)
+	parent := v.Federation.Office("Q")
+	followers, extension := followersOf(v, parent), v.extension(v.village, plannedPaperClose+5*time.Second, true)
+	breakRoutes(v, strand(v, parent))
+	v.must(v.order(v.village, extension))
+	askAcrossHandover(v, "the announcement", followers, func(n simulation.Node) (bool, error) {
+		return n.Notify(record.Announcement{Office: v.village, Order: extension})
+	})
+}
+
+func TestATownExtendsWhereItsHoldersFollowersAreStranded(t *testing.T) {
+	t.Parallel()
+	v := newTwoPolls(t, 1, plannedPaperClose)
+	v.Pass(5 * time.Second)
+	var routes []route
+	for _, holder := range v.Manifest.Recorders(v.village) {
+		routes = append(routes, strand(v, holder, v.Offices[v.village]...))
+	}
+	breakRoutes(v, routes...)
+	extension := v.extension(v.village, plannedPaperClose+5*time.Second, true)
+	askAcrossHandover(v, "the extension", v.Offices[v.village], func(n simulation.Node) (bool, error) { return n.Order(extension) })
 }

@@ -5,14 +5,26 @@ import (
 	"slices"
 	"time"
 
+	"referendum/federation"
 	"referendum/internal/node/extension"
 	"referendum/internal/node/replica"
 	"referendum/record"
+	"referendum/wire"
 )
 
 // Notify implements public.Source.
 func (n *Node) Notify(announcement record.Announcement) (done bool, _ error) {
-	return n.extensions.Notify(announcement)
+	done, err := n.extensions.Notify(announcement)
+	if !done {
+		n.isOverdue(announcement.Append(nil))
+	}
+	return done, err
+}
+
+// aboutExtension takes another replica's message, which that one repeats until a majority of this office has answered from its log.
+func (n *Node) aboutExtension(from federation.ReplicaID, body []byte) {
+	n.isOverdue(append(wire.AppendU8(wire.AppendU32(nil, from.Office), from.Replica), body...))
+	n.extensions.Peer(from, body)
 }
 
 // Extension implements public.Source.
