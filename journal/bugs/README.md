@@ -148,6 +148,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A batch whose mixer had died waited for a quiet line](lost-mix-waited-for-a-quiet-line.md)
 - [While a candidate waited for keepers, its voters said nothing](voters-of-a-waiting-candidate-said-nothing.md)
 - [The lead moved for clients that a majority had already answered](lead-moved-for-served-clients.md)
+- [An extension waited for a follower that had no route to its leader](extension-waited-for-a-stranded-follower.md)
 - [A lying leader could log a withdrawn ballot again](withdrawn-ballot-is-logged-again.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
