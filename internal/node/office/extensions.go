@@ -1,6 +1,7 @@
 package office
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"referendum/internal/node/extension"
 	"referendum/internal/node/replica"
 	"referendum/record"
-	"referendum/wire"
 )
 
 // Notify implements public.Source.
@@ -23,7 +23,7 @@ func (n *Node) Notify(announcement record.Announcement) (done bool, _ error) {
 
 // aboutExtension takes another replica's message, which that one repeats until a majority of this office has answered from its log.
 func (n *Node) aboutExtension(from federation.ReplicaID, body []byte) {
-	n.isOverdue(append(wire.AppendU8(wire.AppendU32(nil, from.Office), from.Replica), body...))
+	n.isOverdue(fmt.Appendf(nil, "%v %s", from, body))
 	n.extensions.Peer(from, body)
 }
 
