@@ -339,3 +339,9 @@ Two doubts led to no change. *restore-unnoticed* still reaches its state with si
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | `page.TestBrowser`, "cheating devices" | It demanded that an accomplice's ballot displaces the voter's, which is [the bug](bugs/accomplice-takes-the-token-first.md) | The same as before under manifest 6. In a new vote, that her ballot counts with her choice, and that the total has it | Yes, by reading: stricter. The old demand runs under manifest 6 |
+
+### A wait in the tests of the clerk's page
+
+| Test | Why it was wrong | What it demands now | Checked by another |
+| --- | --- | --- | --- |
+| `hall.leave` in the browser tests of `clerkpage` | Once, on a loaded machine, Chromium never answered one of its polls during a change of page, and the test hung for ten minutes. The cause is not known: 1,137 more changes of page did not repeat it | The same page within the same two minutes. A poll without an answer is made again after 15 s, so a page that never comes still fails | Not yet |
