@@ -94,6 +94,8 @@ That model also played calm towns with a `deadline` on real processes, with 105 
 | One abandoned TLS handshake | Refused |
 | **Two abandoned TLS handshakes,** which need no credential | **Counted** |
 | **The last voter hangs up, and shares her address** | **Counted** |
-| **Her packets stop, at doors that get health checks** | **Counted** |
+| **Her packets stop, and a scanner leaves connections idle** | **Counted** |
 
-In the last three the seal lists a `reported` interruption, so the guarantee holds to the letter. But nobody was kept out, and the cost of [those signs](bugs/signs-that-reached-no-seal.md) had been given only as a needless mark. We tried no fix. A way that loses long packets gives the same stuck dials, and without the waiver its voters would be refused on a second device. It is *false-sign-waives-the-deadline*.
+Without latecomers, two abandoned handshakes and the dropout with a shared address each had the seal say `cut-short`. A health check that connects and resets at once voided no ring.
+
+In the last three rows the seal lists a `reported` interruption, so the guarantee holds to the letter. But nobody was kept out, and the cost of [those signs](bugs/signs-that-reached-no-seal.md) had been given only as a needless mark. We tried no fix. A way that loses long packets gives the same stuck dials, and without the waiver its voters would be refused on a second device. It is *false-sign-waives-the-deadline*.
