@@ -94,6 +94,11 @@ const (
 	// within LeastLead of being handed the lead itself. A burst is shorter, and each handover voids the runs under way.
 	QueuedFor = time.Second
 	LeastLead = 30 * time.Second
+	// A leader counts as overloaded for Overloaded after it has turned a voter away. It then hands over to a peer that has had
+	// more cores idle, for IdlerFor, than it could have in all. Each counts its cores over CoreWindow.
+	Overloaded = 3 * time.Second
+	IdlerFor   = 4 * CoreWindow
+	CoreWindow = time.Second
 	// RetimeQueue is how often a leader repeats a question to a relay or keeper that is slow.
 	RetimeQueue = 5 * time.Second
 )

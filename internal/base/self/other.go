@@ -2,7 +2,13 @@
 
 package self
 
-import "time"
+import (
+	"errors"
+	"time"
+)
+
+// Cores needs Linux.
+func Cores() ([]int, error) { return nil, errors.New("choosing cores needs Linux") }
 
 // SetTimerSlack does nothing, since only Linux has that setting.
 func SetTimerSlack(time.Duration) {}

@@ -13,6 +13,7 @@ import (
 	"referendum/api/remote"
 	"referendum/federation"
 	"referendum/federation/federationtest"
+	"referendum/internal/base/self"
 	"referendum/internal/lab/rehearsal/plan"
 	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/officials/setup"
@@ -81,7 +82,7 @@ func startFleet(ctx context.Context, s shape, voters, questions int) (_ *fleet, 
 
 // lastCores shares out the last cores. With too few, replicas get the same ones.
 func lastCores(each int) (cores [replicas][]int, err error) {
-	all, err := proc.Cores()
+	all, err := self.Cores()
 	if err != nil || len(all) == 0 {
 		return cores, err
 	}

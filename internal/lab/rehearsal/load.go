@@ -3,8 +3,8 @@ package rehearsal
 import (
 	"context"
 
+	"referendum/internal/base/self"
 	"referendum/internal/lab/rehearsal/narrow"
-	"referendum/internal/lab/rehearsal/proc"
 	"referendum/internal/lab/rehearsal/report"
 )
 
@@ -26,14 +26,14 @@ func (r *run) countPackets(ctx context.Context) {
 // followLoad watches how busy this machine's cores are, until ctx ends.
 func (r *run) followLoad(ctx context.Context) {
 	load := report.Load{Machine: r.Machine, Host: r.Plan.Hosts[r.Machine].Name, Replicas: len(r.Plan.Replicas(r.Machine))}
-	first := proc.MachineTicks()
+	first := self.MachineTicks()
 	for before := first; r.Clock.Await(ctx.Done(), r.Clock.Now()+loadWindow); {
-		now := proc.MachineTicks()
+		now := self.MachineTicks()
 		if busy := now.BusySince(before); busy > load.Peak {
 			load.Peak, load.PeakAt = busy, r.Clock.Now()
 		}
 		before = now
 	}
-	load.Mean = proc.MachineTicks().BusySince(first)
+	load.Mean = self.MachineTicks().BusySince(first)
 	r.update(func(p *report.Partial) { p.Load = load })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"referendum/internal/base/bulk/ifma"
+	"referendum/internal/base/self"
 	"referendum/internal/lab/rehearsal/proc"
 )
 
@@ -44,7 +45,7 @@ func (o *options) run() error {
 	if trials, err = named(trials, o.Names); err != nil {
 		return err
 	}
-	cores, err := proc.Cores()
+	cores, err := self.Cores()
 	if err != nil {
 		return err
 	}
@@ -108,11 +109,11 @@ func (o *options) try(t trial, cores []int, suiteBegan time.Time) (passed bool) 
 // A reading is the kernel's accounts of the whole machine at one time.
 type reading struct {
 	at       time.Time
-	ticks    proc.Ticks
+	ticks    self.Ticks
 	pressure time.Duration
 }
 
-func readMachine() reading { return reading{time.Now(), proc.MachineTicks(), proc.Pressure()} }
+func readMachine() reading { return reading{time.Now(), self.MachineTicks(), proc.Pressure()} }
 
 // strainSince helps to explain a failure, and excuses none.
 func (r reading) strainSince() string {

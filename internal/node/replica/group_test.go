@@ -49,7 +49,8 @@ type group struct {
 	refusesLoss bool              // their orders accept no loss
 	acceptsLoss bool              // they accept one before the office has refused any
 	clockless   bool              // processes that start from now on take the time for 1970
-	errs        []error           // with which processes stopped
+	load        load
+	errs        []error // with which processes stopped
 }
 
 func newGroup(t testing.TB, seed uint64, size int) *group {
@@ -87,7 +88,8 @@ func (g *group) add(f *federationtest.Federation, id federation.ReplicaID) *worl
 		}
 		n := &notebook{group: g, id: id.Replica, due: len(g.committed)}
 		var err error
-		n.Replica, err = replica.Open(replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Secrets: f.Secrets[id.Office][id.Replica], Disk: disk, Machine: n, Examine: examine})
+		config := replica.Config{Host: h, Signer: f.Signer(id.Office, id.Replica), Secrets: f.Secrets[id.Office][id.Replica], Disk: disk, Machine: n, Examine: examine}
+		n.Replica, err = replica.Open(g.withCores(config))
 		return n, err
 	})
 	m.Stopped = func(err error) {

@@ -132,9 +132,12 @@ func (r *Replica) considerHandover() bool {
 			successor = i // a peer may have a queue that it has not found yet
 		}
 	}
-	switch uniter := r.uniter(needs); {
-	case successor == NoLeader && uniter == NoLeader:
+	switch uniter, idler := r.uniter(needs), r.idlerPeer(); {
+	case successor == NoLeader && uniter == NoLeader && idler == NoLeader:
 		return false
+	case successor == NoLeader && uniter == NoLeader:
+		successor, lacksRoom = idler, true
+		r.host.Log().Warn("this machine has too few cores to spare, so the replica hands over", "successor", successor)
 	case successor == NoLeader:
 		successor = uniter
 		r.host.Log().Warn("the route between this replica and a running peer is broken, so it hands over", "successor", successor)
@@ -145,7 +148,7 @@ func (r *Replica) considerHandover() bool {
 	}
 	h.queuedSince, h.lacks, h.holdUntil = now, 0, now+timing.HandoverHold+timing.LinkTrips*h.queue
 	for to := range r.peers {
-		if r.peers[to].betterFor = 0; r.isPeer(to) {
+		if r.peers[to].betterFor, r.peers[to].idlerSince = 0, 0; r.isPeer(to) {
 			word := wire.AppendU8(r.header(to, kindHandover), successor)
 			if r.send(to, word); lacksRoom { // entries that are still on their way would pass for a sign of life
 				r.sendBulk(to, word)

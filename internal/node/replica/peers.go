@@ -80,11 +80,13 @@ type peer struct {
 	claims     bool          // that message was a waiting candidate's sign of life
 	syncsUntil time.Duration // it has said that it is syncing, which holds until then
 	betterFor  int           // heartbeats in a row at which it has reached what this replica lacks
+	idlerSince time.Duration // it has had more idle cores than this leader could have, or 0
 }
 
 // A condition is what each message says of its sender.
 type condition struct {
 	lag            int // of its disk
+	cores          int // see [Replica.coresToTell]
 	applied        uint64
 	brisk, aside   bool
 	sure, informed bool
@@ -97,13 +99,13 @@ func (r *Replica) appendCondition(b []byte) []byte {
 		b = wire.AppendBool(b, flag)
 	}
 	lacks, reaches := r.needs()
-	return wire.AppendU64(append(b, byte(lacks), byte(reaches)), r.applied)
+	return wire.AppendU64(append(b, byte(lacks), byte(reaches), byte(r.coresToTell())), r.applied)
 }
 
 func readCondition(in *wire.Reader) condition {
 	return condition{
 		lag: in.U16(), brisk: in.Bool(), aside: in.Bool(), sure: in.Bool(), informed: in.Bool(),
-		lacks: smallset.Set(in.U8()), reaches: smallset.Set(in.U8()), applied: in.U64(),
+		lacks: smallset.Set(in.U8()), reaches: smallset.Set(in.U8()), cores: in.U8(), applied: in.U64(),
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"referendum/internal/base/self"
 )
 
 // TestMain lets the test binary play a child, or a parent that starts and
@@ -14,7 +16,7 @@ import (
 func TestMain(m *testing.M) {
 	switch os.Args[len(os.Args)-1] {
 	case "child":
-		cores, _ := Cores()
+		cores, _ := self.Cores()
 		fmt.Println(len(cores))
 	case "parent":
 		child, err := Start(Command{Args: []string{os.Args[0], "child"}, Stdout: os.Stdout})
@@ -68,7 +70,7 @@ func TestAPausedChildDiesWithAKilledParent(t *testing.T) {
 }
 
 func TestAChildIsPinnedAccountedAndEndsWithItsInput(t *testing.T) {
-	all, err := Cores()
+	all, err := self.Cores()
 	if err != nil {
 		t.Fatal(err)
 	}

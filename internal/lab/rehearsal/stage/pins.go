@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"referendum/federation"
-	"referendum/internal/lab/rehearsal/proc"
+	"referendum/internal/base/self"
 )
 
 // pin sets cores aside for the replicas of the pinned offices. All other
@@ -22,7 +22,7 @@ func (s *Stage) pin() (err error) {
 			return fmt.Errorf("pinning: the replicas of %s need at least one core each", id)
 		}
 	}
-	if s.SpareCores, err = proc.Cores(); err != nil {
+	if s.SpareCores, err = self.Cores(); err != nil {
 		return err
 	}
 	s.pinned = map[federation.ReplicaID][]int{}

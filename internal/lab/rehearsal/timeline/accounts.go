@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"referendum/internal/base/self"
 	"referendum/internal/lab/rehearsal/proc"
 )
 
@@ -14,7 +15,7 @@ import (
 type Sample struct {
 	At                 float64
 	Cores              int
-	Idle, Disk, Stolen float64 // summed over the cores; see [proc.Ticks.Unused]
+	Idle, Disk, Stolen float64 // summed over the cores; see [self.Ticks.Unused]
 	Replicas, User     float64 // the replicas' CPU, and its part outside the kernel
 	ForCore, ForDisk   float64 // see [proc.Pressure]
 	Pace               float64 // the seconds that one signature took just now
@@ -28,7 +29,7 @@ func Take(replicas proc.Usage) Sample {
 		Cores: runtime.NumCPU(), Replicas: replicas.CPU.Seconds(), User: replicas.User.Seconds(),
 		ForCore: proc.Pressure().Seconds(), ForDisk: proc.DiskPressure().Seconds(),
 	}
-	s.Idle, s.Disk, s.Stolen = proc.MachineTicks().Unused()
+	s.Idle, s.Disk, s.Stolen = self.MachineTicks().Unused()
 	for range 3 { // the first ones fill the caches
 		began := time.Now()
 		ed25519.Sign(paceKey, nil)
