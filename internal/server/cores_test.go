@@ -10,10 +10,10 @@ import (
 
 func TestCoresAreCountedOnlyOverARecentWindow(t *testing.T) {
 	now, idleCores := time.Duration(0), 3.0
-	m := coreMeter{now: func() time.Duration { return now }, read: func() (idle, used float64) {
-		return idleCores * now.Seconds(), now.Seconds() / 2
+	m := coreMeter{now: func() time.Duration { return now }, read: func() spent {
+		return spent{idleCores * now.Seconds(), now.Seconds() / 2, now.Seconds() / 4}
 	}}
-	known := replica.Cores{Idle: 3, Used: 0.5}
+	known := replica.Cores{Idle: 3, Used: 0.5, InTurns: 0.25}
 	for i, step := range []struct {
 		after time.Duration
 		want  replica.Cores

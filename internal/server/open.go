@@ -21,7 +21,7 @@ func openOffice(h host.Host, dir *setup.Directory) (node, error) {
 	}
 	if t, ok := h.(*turns); ok {
 		config.Timed = func(step replica.Step, d time.Duration) { t.entrySteps[step].observe(d) }
-		config.Cores = (&coreMeter{now: t.Now, read: readCores}).cores
+		config.Cores = (&coreMeter{now: t.Now, read: t.readSpent}).cores
 	}
 	n, err := office.Open(config)
 	return replicaNode{n}, err

@@ -95,7 +95,7 @@ const (
 	QueuedFor = time.Second
 	LeastLead = 30 * time.Second
 	// A leader counts as overloaded for Overloaded after it has turned a voter away. It then hands over to a peer that has had
-	// more cores idle, for IdlerFor, than it could have in all. Each counts its cores over CoreWindow.
+	// clearly more cores idle, for IdlerFor, than it could have in all. Each counts its cores over CoreWindow.
 	Overloaded = 3 * time.Second
 	IdlerFor   = 4 * CoreWindow
 	CoreWindow = time.Second

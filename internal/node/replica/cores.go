@@ -11,12 +11,22 @@ import (
 
 // Other programs, or the host of a virtual machine, can leave a leader too few cores for its voters. Its followers have less
 // to do, and may have many idle. So a leader that turns voters away says how many cores it could have at most, and its peers
-// answer with how many of theirs are idle. It hands over to one that has more idle than it could have in all.
+// answer with how many of theirs are idle. It hands over to one that has clearly more idle than it could have in all.
 //
 // A leader's own work counts as cores that it has. So the lead does not flee from its own load, and stays where all share one machine.
 
 // Cores says how the cores that a replica may use have lately been spent. It is zero if that is not known.
-type Cores struct{ Idle, Used float64 }
+type Cores struct {
+	Idle, Used float64
+	InTurns    float64 // the share of the time that its turns took, waits for a core included
+}
+
+const (
+	// A leader whose turns take less of the time than busyTurns lacks something other than cores.
+	busyTurns = 0.5
+	// margin keeps the lead from moving between machines that are much alike.
+	margin = 1.25
+)
 
 // coresToTell returns that number for a message's header, in tenths of a core. Zero asks and offers nothing.
 func (r *Replica) coresToTell() int {
@@ -24,8 +34,8 @@ func (r *Replica) coresToTell() int {
 	switch role, turnedAway := r.election.role, r.host.TurnedAway(); {
 	case r.cores == nil:
 	case role.state == raft.StateLeader && turnedAway != 0 && r.host.Now()-turnedAway < timing.Overloaded:
-		if c := r.cores(); c.Used > c.Idle { // or it is something else that it lacks
-			return tenths(c.Used + c.Idle)
+		if c := r.cores(); c.InTurns >= busyTurns {
+			return tenths(margin * (c.Used + c.Idle))
 		}
 	case role.state == raft.StateFollower && role.leader != NoLeader && r.peers[role.leader].cores > 0:
 		return tenths(r.cores().Idle)

@@ -39,7 +39,10 @@ func (g *group) withCores(c replica.Config) replica.Config {
 			if g.leader() == id.Replica {
 				used = min(left, g.load.leading)
 			}
-			return replica.Cores{Idle: left - used, Used: used}
+			if left == 0 {
+				return replica.Cores{}
+			}
+			return replica.Cores{Idle: left - used, Used: used, InTurns: used / left}
 		}
 	}
 	return c
@@ -54,6 +57,7 @@ func TestLeaderShortOfCoresHandsOverToAPeerThatHasMore(t *testing.T) {
 		"both have":                  {load{left: []float64{1, 3, 4}, leading: 2}, 2},
 		"more, but not enough":       {load{left: []float64{1, 1, 2}, leading: 4}, 2},
 		"all are as short":           {load{left: []float64{1, 1, 1}, leading: 2}, 0},
+		"one has a little more":      {load{left: []float64{2, 2.3, 2}, leading: 4}, 0},
 		"it has enough":              {load{left: []float64{2, 8, 8}, leading: 2}, 0},
 		"it lacks something else":    {load{left: []float64{3, 8, 8}, leading: 1, turnsAway: true}, 0},
 		"the kernel does not say":    {load{left: []float64{0, 8, 8}, leading: 1}, 0},
