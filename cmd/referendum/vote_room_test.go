@@ -13,14 +13,15 @@ import (
 	"referendum/internal/base/must"
 	"referendum/internal/base/pause"
 	"referendum/internal/lab/livetest"
+	"referendum/internal/transport"
 	"referendum/voter"
 	"referendum/voter/native"
 )
 
 func TestThePackageAndTheCommandWaitForTheirTurn(t *testing.T) {
 	f, billboard, fill := livetest.StartWithRoom(t, federation.DraftReferendum{ID: "rail", Question: "Rail?"})
-	defer func(usual *http.Client) { http.DefaultClient = usual }(http.DefaultClient)
-	http.DefaultClient = billboard.Client()
+	defer func(usual http.RoundTripper) { transport.Web = usual }(transport.Web)
+	transport.Web = billboard.Client().Transport
 	fill(true)
 
 	config, _ := voter.NewConfig(f.Manifest, f.Resident())
