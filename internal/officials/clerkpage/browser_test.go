@@ -337,10 +337,16 @@ func (h *hall) findResidents() {
 		h.holds(`document.body.appendChild(Object.assign(document.createElement("form"), {method: "post"})).requestSubmit()`)
 	})
 	h.says("hopeless", "has voted online in a question that is still open. Nobody needs to sign")
+	const worker = `navigator.serviceWorker.controller.scriptURL`
+	h.holds(`sessionStorage.worker = ` + worker)
 	for language, words := range map[string]string{"de": "Hat online abgestimmt", "fr": "A voté en ligne", "it": "Ha votato online"} {
 		h.click("a[lang=" + language + "]")
 		h.says("voted-"+language, words)
 	}
+	if !h.holds(`sessionStorage.worker == ` + worker) {
+		h.Error("a change of language has replaced the service worker, which can hang the tab")
+	}
+	h.holds(`sessionStorage.clear()`)
 	h.click("a[lang=en]")
 }
 

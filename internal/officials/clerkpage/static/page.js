@@ -28,11 +28,18 @@ function watchProgram() {
   socket.onclose = async () => await checkProgram() && setTimeout(watchProgram, 1000);
 }
 
+/** A run has one worker, with the words of its first page's language. A browser that replaces a worker can lose the page that it is loading. */
+async function postWorker() {
+  const [, secret] = location.pathname.split("/");
+  const workers = navigator.serviceWorker;
+  if (!secret || !workers || await workers.getRegistration()) return;
+  const given = new URLSearchParams({ identity, stopped: part("stopped").textContent ?? "" });
+  await workers.register(`/guard/worker.js?${given}`, { scope: `/${secret}/`, updateViaCache: "all" });
+}
+
 addEventListener("DOMContentLoaded", () => {
   watchProgram();
-  const [, secret] = location.pathname.split("/");
-  const given = new URLSearchParams({ identity, stopped: part("stopped").textContent ?? "" });
-  if (secret) void navigator.serviceWorker?.register(`/guard/worker.js?${given}`, { scope: `/${secret}/`, updateViaCache: "all" });
+  void postWorker();
 });
 
 // A form goes only to the program, and only once, however often Enter is pressed. The browser would drop the first answer.
