@@ -139,23 +139,11 @@ func (h *hall) leave(act func()) {
 	h.holds("window.old = true")
 	act()
 	const ready = `!window.old && document.readyState == "complete" && (addEventListener("keydown", () => window.takesInput = true), window.takesInput)`
-	for until := time.Now().Add(2 * time.Minute); !h.probe(ready); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(until) {
+	for until := time.Now().Add(2 * time.Minute); !h.holds(ready); time.Sleep(10 * time.Millisecond) {
+		if _ = chromedp.Do(h.ctx, chromedp.KeyEvent(kb.Shift)); time.Now().After(until) { // a browser drops keys until a new page is painted
 			h.Fatalf("no page follows this one:\n%s", h.text())
 		}
 	}
-}
-
-// probe reports whether a condition holds, and presses Shift if not, since a browser drops keys until a new page is painted.
-// It gives up on a call that the browser never answers, which would otherwise use up the whole test's time.
-func (h *hall) probe(condition string) bool {
-	ctx, cancel := context.WithTimeout(h.ctx, 15*time.Second)
-	defer cancel()
-	holds, _ := chromedp.Run(ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
-	if !holds {
-		_ = chromedp.Do(ctx, chromedp.KeyEvent(kb.Shift)) // it may meet the next page
-	}
-	return holds
 }
 
 // enter presses keys wherever the focus is, as a scanner does.
