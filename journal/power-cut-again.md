@@ -30,7 +30,7 @@ So the collapse behind capped links is as it was: eased, and short of its target
 
 It asked what the holders' audit costs at this size. The total stood 7 s after the last close, and the count of the city, with 140,929 voters, took 4 to 5 s of that. Servers sent and took 96 packets for a voter before the cut. Three things went wrong.
 
-1. **A leader on a slow machine keeps the lead.** All of the slowest 1% were the city's voters. Its leader's machine had 36 to 49% of its time stolen, and commits took 1 to 3 s, while one follower's machine, and after the cut the other's, was half idle. A leader hands over when its link has a queue of 200 ms, and this one had 30 to 90 ms. The city served a third of its voters as they came, and the rest by the hard stop. This is open. Nothing was tried: a leader's own turns cannot be the sign, since on one shared machine its followers would always look better, and a sign from the whole machine moves all its leaders at once. That needs a run of its own on many machines.
+1. **A leader on a slow machine keeps the lead.** All of the slowest 1% were the city's voters. Its leader's machine had 36 to 49% of its time stolen, and commits took 1 to 3 s, while one follower's machine, and after the cut the other's, was half idle. A leader hands over when its link has a queue of 200 ms, and this one had 30 to 90 ms. The city served a third of its voters as they came, and the rest by the hard stop. That is [fixed](leader-short-of-cores.md).
 2. **One replica stopped with a panic.** That is [fixed](bugs/late-signatures-stopped-a-replica.md).
 3. **One of 556 seals had a false mark,** which said that the town's wait was cut short. It was not traced.
 

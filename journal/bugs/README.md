@@ -9,8 +9,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A town that had accepted a loss gave receipts that could never count](accepted-loss-gave-doomed-receipts.md)
 - [A town that had accepted a loss could not seal](accepted-loss-stopped-the-seal.md)
 - [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
-- [A new letter after an accepted loss kept the town from sealing](new-letter-after-a-loss-stopped-the-seal.md)
-- [After an accepted loss, a refused card failed the town's audit](refused-card-failed-the-audit-after-a-loss.md)
 - [An added door that kept failing held its office open](added-door-holds-the-close.md)
 - [An address of two lines was taken for stray quotation marks](address-of-two-lines-was-refused.md)
 - [The alert for stranded voters could not fire](alert-missed-held-ballots.md)
@@ -46,6 +44,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An office recovered, and never elected a leader](candidate-never-asks-a-blank-keeper-again.md)
 - [A candidate that had every vote waited for ever, and named nobody](candidate-with-every-vote-waits-for-ever.md)
 - [`certify` and the results differed on a withdrawn vote](certify-and-results-differed-on-a-withdrawal.md)
+- [A change of language could hang the clerk's tab](change-of-language-hung-the-clerks-tab.md)
 - [`check` passed a town that had just lost its uplink](check-believes-old-pings.md)
 - [The page lost a check code that was needed, and kept choices without a word](check-code-was-lost-and-choices-stayed.md)
 - [A check never found two replicas that had moved](check-never-found-moved-replicas.md)
@@ -64,11 +63,11 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [The code outlived the visit, in the history and in the profile](code-outlived-the-visit.md)
 - [A cold backup was restored unnoticed](cold-backup-restored-unnoticed.md)
 - [An office that was restored from a cold backup went on without a reading](cold-backup-skips-the-reading.md)
+- [Two commands misjudged a held ballot](commands-misjudged-a-held-ballot.md)
 - [Contested envelopes filled the floor](contested-envelopes-filled-the-floor.md)
+- [The clerk's page dropped a copy of a card that was scanned during a wait](copied-card-was-dropped.md)
 - [A correction let a mover count on paper and online](correction-counts-a-mover-twice.md)
 - [A correction forgot the paper ballot of a mover whom her new town had cancelled](correction-forgot-a-movers-paper-ballot.md)
-- [A correction shut out a mover who was cancelled by mistake](correction-shut-out-a-cancelled-mover.md)
-- [Two commands misjudged a held ballot](commands-misjudged-a-held-ballot.md)
 - [Paper ballots that nobody should get, or count yet](correction-hands-out-barred-paper.md)
 - [The steps for a correction handed out a second paper ballot](correction-hands-out-second-paper.md)
 - [The steps for a correction lost a late paper ballot](correction-list-goes-stale.md)
@@ -132,6 +131,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An extension took the second chance from a final batch](extension-in-the-final-batch.md)
 - [An extension was known only to the town](extension-known-only-to-the-town.md)
 - [Extensions split a group, and left wrong deadlines](extension-split-a-group.md)
+- [An extension waited for a follower that had no route to its leader](extension-waited-for-a-stranded-follower.md)
 - [A relay and one voter could find out whose a token is](failed-ballot-recast.md)
 - [A failed host's few ballots were opened in a void vote](failed-host-opened-ballots-of-a-void-vote.md)
 - [A town that failed in one question was left out of the archive in the others](failed-question-hides-sealed-one.md)
@@ -144,12 +144,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An honest office was told that a replica had lied](false-alarm-of-a-lie.md)
 - [Five more signs that the close misread](false-and-lost-signs-at-the-close.md)
 - [A lying town could have any sum decrypted](false-closing.md)
-- [An accomplice could take a lodged ballot's place](accomplice-takes-the-token-first.md)
-- [A batch whose mixer had died waited for a quiet line](lost-mix-waited-for-a-quiet-line.md)
-- [While a candidate waited for keepers, its voters said nothing](voters-of-a-waiting-candidate-said-nothing.md)
-- [The lead moved for clients that a majority had already answered](lead-moved-for-served-clients.md)
-- [An extension waited for a follower that had no route to its leader](extension-waited-for-a-stranded-follower.md)
-- [A lying leader could log a withdrawn ballot again](withdrawn-ballot-is-logged-again.md)
 - [False records and receipts passed a check](false-records-passed-a-check.md)
 - [A seal called non-voters uncounted although all who came had voted](false-uncounted.md)
 - [A false `--without-orders` barred every true correction](false-without-orders-barred-every-correction.md)
@@ -190,6 +184,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [An honest device got the alarm of the second device](honest-device-got-the-alarm.md)
 - [Honest voters were cut from run after run](honest-voters-cut.md)
 - [A silent name server, or a name's second address, stopped an office](host-names.md)
+- [The office that ran a town's machines could be its relay](host-office-was-a-relay.md)
 - [A host could not follow its guest's recount](hosts-could-not-follow-their-guests.md)
 - [A household on a slow line did not get in while one replica hung](household-never-gets-in.md)
 - [A household on a slow line lost votes when a replica died at last call](household-slow-failover.md)
@@ -222,14 +217,15 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [Orders after a seal changed how many dropped ballots were weighed](late-orders-miscount-dropped-ballots.md)
 - [Late signatures of a list of batches stopped a replica](late-signatures-stopped-a-replica.md)
 - [A withdrawal that became known after the total was certified as carried](late-withdrawal-was-certified.md)
-- [The secrets of a void vote could be destroyed before its correction](void-vote-lost-its-secrets.md)
 - [Late answers of the witnesses set an office's time back for good](late-witnesses-set-the-time-back.md)
 - [Latecomers voted after an outage](latecomers-after-outage.md)
 - [Where all machines were short, the lead moved from one to the next](lead-bounces-between-full-machines.md)
+- [The lead moved for clients that a majority had already answered](lead-moved-for-served-clients.md)
 - [A leader whose entries could not leave kept leading](leader-cannot-send-entries.md)
 - [A town could not be extended while its leader was cut off from its holders](leader-cut-from-holders-blocks-extension.md)
 - [A leader left out keepers that only it could not reach](leader-left-out-running-keepers.md)
 - [A leader that lost only long packets kept leading](leader-loses-long-packets.md)
+- [A leader that was short of cores kept the lead](leader-short-of-cores-kept-the-lead.md)
 - [A leader that could open no new connection stalled its town](leader-that-cannot-dial.md)
 - [A lying leader can serve nobody, and then close](leader-withholds-service.md)
 - [A leader without its uplink kept leading](leader-without-uplink.md)
@@ -271,6 +267,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [After a long search, a very slow line never connected](long-search-never-connects.md)
 - [Looks at the waiting room went past the cache](looks-went-past-the-cache.md)
 - [Ballots that were lost by an order were said not to matter](lost-ballots-could-not-change.md)
+- [A batch whose mixer had died waited for a quiet line](lost-mix-waited-for-a-quiet-line.md)
 - [An outage that swallowed a run's receipts left no trace](lost-receipts-leave-no-trace.md)
 - [A lost town blocked a sound town's correction](lost-town-blocked-a-correction.md)
 - [A leader that lacked only a waiver handed over, which ended the order](lost-waivers-unseated-the-leader.md)
@@ -302,6 +299,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A server's new key cost a slow voter her vote](new-key-costs-a-slow-voter.md)
 - [A new leader missed the voters whom a closed question had served](new-leader-misses-a-closed-questions-voters.md)
 - [A new leader held back the followers that it needed](new-leader-starved-its-followers.md)
+- [A new letter after an accepted loss kept the town from sealing](new-letter-after-a-loss-stopped-the-seal.md)
 - [A new question passed for a corrected misprint](new-question-passed-for-a-misprint.md)
 - [Newcomers' paper ballots were left out](newcomers-paper-was-left-out.md)
 - [The next vote could take the servers of an extended one](next-vote-ignored-an-extension.md)
@@ -338,7 +336,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A blackout of one direction was taken for goodbyes](one-way-blackout.md)
 - [One wrong clock, or late messages, set the office's time](one-wrong-clock-rules.md)
 - [Only a note kept the two sides of a secret apart](only-a-note-kept-secrets-apart.md)
-- [The office that ran a town's machines could be its relay](host-office-was-a-relay.md)
 - [Orders, returns and withdrawals got through only by the leader's address](only-the-leader-took-errands.md)
 - [After an upgrade, an open page called a good code foreign](open-page-refused-a-good-code.md)
 - [An option was taken for a field](option-was-taken-for-a-field.md)
@@ -418,6 +415,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A refusal printed an official's key](refusal-printed-a-key.md)
 - [`cancel` said that nothing had changed, and the letter was cancelled](refused-cancellation-takes-effect.md)
 - [A refused candidate unseated winner after winner](refused-candidate-unseats-the-winner.md)
+- [After an accepted loss, a refused card failed the town's audit](refused-card-failed-the-audit-after-a-loss.md)
 - [A rehearsal asked a dead town for its proofs](rehearsal-asked-a-dead-town-for-proofs.md)
 - [A rehearsal opened before its voters had made their ballots](rehearsal-opened-without-its-ballots.md)
 - [A rehearsal took an office's outage for its own lag](rehearsal-took-an-outage-for-its-own-lag.md)
@@ -429,7 +427,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A reload just before last call cost the final batch](reload-at-last-call.md)
 - [A reload in an outage made a punctual voter late](reload-in-outage-made-voter-late.md)
 - [A reloaded tab of the clerk's page showed whoever had taken its port](reloaded-clerk-tab-gave-keys-away.md)
-- [The clerk's page dropped a copy of a card that was scanned during a wait](copied-card-was-dropped.md)
 - [A repeated step of a deployment did nothing, and exited with 0](repeated-deploy-does-nothing.md)
 - [Repeated moves after a correction gave a second vote](repeated-moves-gave-a-second-vote.md)
 - [A repeated command denied what the first had done](repeated-orders-were-denied.md)
@@ -456,7 +453,6 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A witness office that came back is not counted](returned-witness-office.md)
 - [A witness that came back was not counted](returned-witness.md)
 - [Answers to a ring ended a doubt that was true](ring-ended-a-true-doubt.md)
-- [A door looked for a shared address that it had hidden from itself](shared-address-was-never-found.md)
 - [A page that was named by its file had no waiting room](room-at-no-address.md)
 - [The waiting room let its crowd go when doors dropped dials](room-emptied-itself.md)
 - [The waiting room held voters at an idle town](room-held-voters-at-an-idle-town.md)
@@ -478,6 +474,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A second column `status` was ignored, and an unfinished count was filed](second-status-column.md)
 - [An office saw an outage, and closed all the same](seen-outage-is-not-made-up.md)
 - [A town that was serving voters was recorded as failed](serving-town-declared-failed.md)
+- [A door looked for a shared address that it had hidden from itself](shared-address-was-never-found.md)
 - [`cancel --list` could not take a shared box's list](shared-box-list-fits-no-book.md)
 - [An office could share a host with its relay or holder, and nothing said so](shared-hosts.md)
 - [A sheet's town was dropped because it stood above the header](sheet-drops-a-town-above-the-header.md)
@@ -576,12 +573,14 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [`verify` believed one cut-off replica of the parent](verify-believes-cut-off-parent.md)
 - [`verify` passed half a file, missed a failure, and gave up on a narrow line](verify-gave-up-or-passed.md)
 - [Three faults after an amendment had become void](void-amendments.md)
+- [The secrets of a void vote could be destroyed before its correction](void-vote-lost-its-secrets.md)
 - [One voter could void the final batch until its members left](voids-drive-off-the-final-batch.md)
 - [A voter who came after the law's deadline was counted](vote-after-the-deadline-counted.md)
 - [Small faults of `vote`, `page` and `letters`](vote-command-faults.md)
 - [A voter could take a relay's void key for the one in force](voter-lacks-a-relays-cutoff.md)
 - [A door that lost long packets served its voters late](voters-long-packets-lost.md)
 - [An office closed while its voters' network was down](voters-network-down.md)
+- [While a candidate waited for keepers, its voters said nothing](voters-of-a-waiting-candidate-said-nothing.md)
 - [`vouch` cut a damaged log, and outlasted its start](vouch.md)
 - [A town that waited for its keepers passed for lost](waiting-town-passed-for-lost.md)
 - [A town that only waited for the embargo was recorded as failed](waiting-town-recorded-as-failed.md)

@@ -1,6 +1,6 @@
 # A change of language could hang the clerk's tab
 
-**Found by** CI, in which `clerkpage.TestAClerksDayInABrowser` hung twice. No release has the bug: it came with [the service worker](reloaded-clerk-tab-gives-keys-away.md).
+**Found by** CI, in which `clerkpage.TestAClerksDayInABrowser` hung twice. No release has the bug: it came with [the service worker](reloaded-clerk-tab-gave-keys-away.md).
 
 **How it showed.** Soon after the clerk had chosen another language, a link or a search never loaded. On a busy machine that befell about one run in three. The tab worked again once it was sent to another address.
 

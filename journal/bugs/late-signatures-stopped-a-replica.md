@@ -1,6 +1,6 @@
 # Late signatures of a list of batches stopped a replica
 
-**Found by** [a run on 37 machines](../power-cut-again.md), in which one of 1,824 replicas stopped by itself. No release has the bug: it came with e8143a85, which lets a town seal after an accepted loss.
+**Found by** [a run on 37 machines](../power-cut-again.md), in which one of 1,824 replicas stopped by itself. CI's storms then met it too. No release has the bug: it came with e8143a85, which lets a town seal after an accepted loss.
 
 **How it showed.** A town's leader ended with a nil pointer 84 ms after its last mix. Its followers went on, and nothing was lost.
 
