@@ -74,6 +74,8 @@ var changedSinceTheLastRelease = []string{
 	"# wire.AppendDuration", "# wire.AppendList", "# replica.header",
 	// So does a note for a keeper, which no longer says whether a report is wanted.
 	"# keeper.Encode", "# keeper.readTell",
+	// And a replica's word of its cores, under the new version of its messages.
+	"# replica.readCondition",
 }
 
 // A new version of the links excuses no change for clients or disks, and -pin does not write this test's file.
