@@ -123,7 +123,7 @@ func (l *liar) on(topic protocol.Topic, alter func(peer federation.ReplicaID, d 
 
 // headerSize is that of a message to a peer.
 func headerSize(message []byte) int {
-	signed := 92 + 16*int(message[91])
+	signed := 93 + 16*int(message[92])
 	return signed + 1 + 64*bits.OnesCount8(message[signed])
 }
 

@@ -73,7 +73,7 @@ func TestOneLyingPeerSilencesNobody(t *testing.T) {
 		}
 	})
 	g.Run(time.Second)
-	const running, tenureOfFirst = 90, 92 // in the header
+	const running, tenureOfFirst = 91, 93 // in the header
 	lie[running] |= 1
 	lie[tenureOfFirst+2]++
 	g.machines[0].Turn(func() { g.node(0).Replica.Peer(1, lie) })
