@@ -273,6 +273,7 @@ An entry describes the code of its time, and some of that is gone. [Lodging](../
 - [A leader that lacked only a waiver handed over, which ended the order](lost-waivers-unseated-the-leader.md)
 - [A dealer could make saved ballots uncountable](lying-dealer.md)
 - [A lying keeper ended each election of a restored office](lying-keeper-ends-each-election.md)
+- [Many audits at once crowd a thin line](many-audits-crowd-a-thin-line.md)
 - [A mark excused any failure beside the one that it named](mark-excuses-any-failure.md)
 - [A mark weighed as other people than the office's own non-voters](marks-weigh-wrongly.md)
 - [`may-stop` called a stop safe that took the office down](may-stop-trusts-whoever-answers.md)

@@ -8,6 +8,7 @@ import (
 
 	"referendum/federation"
 	"referendum/internal/base/must"
+	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
 	holding "referendum/internal/node/holder"
@@ -217,5 +218,28 @@ func TestAHolderIsShownOnlyWhatIsPublished(t *testing.T) {
 	}
 	if len(shown) != pieces {
 		t.Errorf("%d of %d pieces were seen", len(shown), pieces)
+	}
+}
+
+func TestOnAThinLineTheLogsOfManyQuestionsAreSentAboutOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "many-audits-crowd-a-thin-line", `the town sent \d+ kB of logs that have`)
+	const questions, voters, line = 12, 300, 32_000
+	s, sent, once, seen := newUplinkTown(t, questions, 3, voters, townCloses), 0, 0, map[string]bool{}
+	addHonest(s, voters, time.Second, 5*time.Second)
+	passUntil(s, townCloses-time.Second)
+	s.Limit(line, func(from, to federation.ReplicaID) bool { return from.Office == leaf && to.Office != leaf })
+	s.Tap(func(e world.Event) {
+		if e.Kind == world.Sent && isLogPiece(e) {
+			if sent += len(e.Body); !seen[string(e.Body)] {
+				once, seen[string(e.Body)] = once+len(e.Body), true
+			}
+		}
+	})
+	for referendum := range questions {
+		auditedTown{Simulation: s}.await(t, "the seals", func() bool { return s.Seal(leaf, referendum) != nil })
+	}
+	if 2*sent > 3*once {
+		t.Errorf("the town sent %d kB of logs that have %d kB, in %v", sent/1000, once/1000, s.Now()-townCloses)
 	}
 }

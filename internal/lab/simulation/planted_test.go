@@ -79,17 +79,12 @@ var plantedBugs = []struct {
 	{"an entitlement spent twice", "TestStorm$", simulation.ErrTwoTokens.Error(), []patch{{
 		ballotboxDir + "issue.go", "b.spent[voter] |= federation.Lane(lane)", "if BUG { return }; @",
 	}}},
-	// Only a holder that gives its share without an audit lets either of these two reach a seal.
-	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), []patch{
-		{"record/intake.go", "return isRepeat", "@ && !BUG"},
-		{"audit/closed.go", "	if s.fault != nil {", "if BUG { return nil }; @"},
-		{"audit/closed.go", "	if err := cmp.Or(", "if BUG { return nil }; @"},
-	}},
-	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), []patch{
-		{"record/intake.go", "b.tokens.Has(identity(x))", "@ && !BUG"},
-		{"audit/closed.go", "	if s.fault != nil {", "if BUG { return nil }; @"},
-		{"audit/closed.go", "	if err := cmp.Or(", "if BUG { return nil }; @"},
-	}},
+	{"a token counted twice", "TestAColludersSecondEnvelope", simulation.ErrCountedTwice.Error(), unaudited(
+		patch{"record/intake.go", "return isRepeat", "@ && !BUG"},
+	)},
+	{"a token counted in two batches", "TestATokenInTwoBatches", simulation.ErrCountedTwice.Error(), unaudited(
+		patch{"record/intake.go", "b.tokens.Has(identity(x))", "@ && !BUG"},
+	)},
 
 	{"a leader that owes no lost time", "TestVotersWhoBeganInAnOutage", "have no receipt", []patch{{
 		shuttingRule, "for at, i := range list {", "if BUG { list = nil }; @",
@@ -216,9 +211,9 @@ var plantedBugs = []struct {
 	{"a holder that mixes without records", "TestHoldersMixNoBatchThatIsSmall", lieWorks, []patch{{
 		"internal/node/holder/mix.go", "record.CheckCutRecords(lane, b, records, h.Memo); err != nil", "@ && !BUG",
 	}}},
-	{"an envelope that is opened in every batch", "TestACopiedEnvelopeIsOpenedOnce", lieWorks, []patch{{
-		"record/inventory.go", "b.opened.add(b.Mixed(), v.envelopes)", "if !BUG { @ }",
-	}}},
+	{"an envelope that is opened in every batch", "TestACopiedEnvelopeIsOpenedOnce", lieWorks, unaudited(
+		patch{"record/inventory.go", "b.opened.add(b.Mixed(), v.envelopes)", "if !BUG { @ }"},
+	)},
 
 	{"a key without the holders' part", "TestALeaderThatRunsABatchAgain/the_relay_cut_off", lieWorks, []patch{{
 		"elgamal/key.go", "k.shared = sync.OnceValue(", "for j := range choices { if BUG { k.points[j] = bulk.NewFixed(k.parts[Office].points[j]) } }; @",
@@ -380,6 +375,15 @@ var plantedBugs = []struct {
 	{"one refusal ends a ballot", "TestOneDoorThatAnswersClosed", lieWorks, []patch{{
 		"voter/denial.go", "len(s.denied) > 0 && s.doubted == nil", "@ && !BUG",
 	}}},
+}
+
+// unaudited has the holders give their shares without an audit, or the bug would reach no seal.
+func unaudited(bug patch) []patch {
+	return []patch{
+		bug,
+		{"audit/closed.go", "	if s.fault != nil {", "if BUG { return nil }; @"},
+		{"audit/closed.go", "	if err := cmp.Or(", "if BUG { return nil }; @"},
+	}
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

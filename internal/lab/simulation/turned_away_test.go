@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"referendum/federation/federationtest"
 	"referendum/internal/lab/known"
 	"referendum/internal/lab/simulation"
 	"referendum/internal/lab/simulation/world"
+	"referendum/internal/shutting"
 	"referendum/protocol"
 )
 
@@ -66,6 +68,22 @@ func TestAFloodHoldsUpNoClose(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "flood-holds-an-office-open", `the office closed 1m58[.\d]*s too late`, "the office could not count")
 	floodAfterTheLastVoter(t, 135)
+}
+
+// Every door drops a fifth of its dials, and the office serves voters all the while.
+func TestAnOfficeThatIsOnlyFullIsNotListedAsDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "overload-is-listed-as-down", "the seal calls the office down")
+	s := newTown(t, 1, 600, townCloses)
+	for door := range s.Offices[leaf] {
+		overloadDoor(s, door, world.Overload{Drops: 0.2}, townLastCall-10*sec, townLastCall-sec)
+	}
+	expectSaved(t, s, addHonest(s, 600, townLastCall-10*sec, townLastCall-sec))
+	for _, i := range s.Seal(leaf, 0).Evening.Interruptions {
+		if i.Cause == shutting.Down && i.To.Sub(federationtest.Opens) > townLastCall-5*sec {
+			t.Errorf("the seal calls the office down for %v", i.To.Sub(i.From))
+		}
+	}
 }
 
 func TestAnOfficeThatStillTurnsVotersAwayAtItsHardStopSaysSo(t *testing.T) {

@@ -6,6 +6,6 @@
 
 "Latecomers do not count" holds to the letter, since the interruption is listed. But nobody was kept out, and the documents gave the cost only as a needless mark. With `CONTROL=1` there is one handshake, and the latecomer is refused.
 
-One last dropout with a shared address does the same, and so does one voter whose packets stop at doors that get health checks.
+One last dropout with a shared address does the same, and so does one voter whose packets stop while a scanner leaves connections idle.
 
 Cause: two stuck dials are a hush (`line/hush.go`), and `weighDeadline` waives the deadline for any such sign.
