@@ -48,10 +48,23 @@ func (m *Manifest) Operators() Operators {
 		}
 		operators[i] = name
 		for _, host := range hosts {
-			operators[host] = name
+			operators.rename(host, name)
 		}
 	}
 	return operators
+}
+
+// rename gives an operator's name to an office, and to all that are in the same hands.
+func (o Operators) rename(office int, name string) {
+	old := o[office]
+	if o[office] = name; old == "" || old == name {
+		return
+	}
+	for i := range o {
+		if o[i] == old {
+			o[i] = name
+		}
+	}
 }
 
 // same reports whether two offices are in the same hands.

@@ -209,3 +209,15 @@ func TestAnOfficeThatRunsAnotherIsNotItsRelayOrHolder(t *testing.T) {
 		}
 	}
 }
+
+// A canton and its city share a name. Whoever names that may mean either, so all who name one of them are in the same hands.
+func TestOperatorsThatShareANameAreOne(t *testing.T) {
+	for _, named := range [][]string{{"city", "lake"}, {"lake", "city"}} {
+		m := Manifest{Offices: []Office{
+			{ID: "canton", Name: "Lake"}, {ID: "city", Name: "Lake"}, {ID: "A", Operator: named[0]}, {ID: "B", Operator: named[1]}, {ID: "C"},
+		}}
+		if o := m.Operators(); !o.same(0, 1) || !o.same(1, 2) || !o.same(2, 3) || o.same(3, 4) {
+			t.Errorf("towns that name %v have the operators %q", named, o)
+		}
+	}
+}

@@ -15,7 +15,7 @@ It takes machines that have a hundred replicas each and differ in their load, so
 | The leader turns voters away, uses more cores than are idle, and a peer has more idle than both | **It failed on the cluster.** A starved leader uses little: its turns took all of the time, and it handed over in none of 45 s of collapse. That run was stopped at 66 s by a slip, so this cause is inferred. [The patch](leader-short-of-cores-by-use.patch) |
 | **The same, but the leader's turns take half of the time, and the peer has a quarter more** | Chosen |
 
-A leader counts its own work among the cores that it has, and a peer offers only its idle ones. So equal machines never trade the lead, and nor do replicas on one machine.
+A leader counts its own work among the cores that it has, and a peer offers only its idle ones. So one office never trades the lead between equal machines, nor among replicas on one machine.
 
 ## The runs
 
@@ -37,6 +37,6 @@ The three runs that ended counted everybody who stayed, with no violation. The r
 ## What is left
 
 - **No run had a power cut, capped links or a waiting room,** and the full size has not been run with this rule. A room that holds voters back may keep the leader from turning any away, and the rule then never fires.
-- A container's quota of processor time is not seen.
+- **Three cases that a model found by reading, and that nobody has run.** Two overloaded leaders on one machine each take the other's work for a stranger's, so both can move to the same machine, and back about every 34 s. A successor is not asked whether it reaches the keepers and relays, as with a full link, so one that does not must hand back. And a follower in a container offers its host's idle cores, whatever its quota.
 - **Overload is listed as `down`.** A door's trouble includes turning voters away, and spans that follow each other count as one. Once most doors have had some, the whole span is entered as `down`. The first run's seal lists 163 s, although the city served everybody in 110 of them. That is open, as *overload-is-listed-as-down*.
 - **A report that never ends.** In the second run a town of 22,415 voters, on three machines without busy loops, logged "voters went missing together" as its last voters left, and waited until 100 s after last call. That alone made `total_s` 96 s. It looks like *lost-goodbyes-pass-for-a-blackout*, with the dropouts of a last batch for its victims.

@@ -346,10 +346,10 @@ Two doubts led to no change. *restore-unnoticed* still reaches its state with si
 | --- | --- | --- | --- |
 | `hall.leave` in the browser tests of `clerkpage` | Once, on a loaded machine, Chromium never answered one of its polls during a change of page, and the test hung for ten minutes. The cause is not known: 1,137 more changes of page did not repeat it | The same page within the same two minutes. A poll without an answer is made again after 15 s, so a page that never comes still fails | Yes, by reading: the same demand and limit. It is **looser** only in that a page which hangs for over 15 s and then comes now passes, and it works around a cause that nobody has found |
 
-The tests that forge or read a replica's messages (`headerSize` in two packages, and `unrest_test.go`) look one byte further, since the header has gained its word of the cores. They demand the same.
+The tests that forge or read a replica's messages (`headerSize` in two packages, and `unrest_test.go`) look one byte further, since the header has gained its word of the cores. They demand the same. So does `TestThePackageAndTheCommandWaitForTheirTurn`, which now gives its billboard's transport to `transport.Web`. Another has read both changes, and found them as strict.
 
 ### A third planted bug that the holders' audit hid
 
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
-| `simulation.TestPlantedBugsAreCaught`, "an envelope that is opened in every batch" | With the bug the holders refuse the log, so the test failed for want of a seal before it could say that the lie works | The same words from the same test, with the holders' audit switched off by the same patch | Not yet |
+| `simulation.TestPlantedBugsAreCaught`, "an envelope that is opened in every batch" | With the bug the holders refuse the log, so the test failed for want of a seal before it could say that the lie works | The same words from the same test, with the holders' audit switched off by the same patch | Yes, by reading: as strict |

@@ -13,3 +13,5 @@
 **Cost.** `freeze` can refuse a small federation that has too few offices in other hands, as it does when both name the operator.
 
 **Tests.** `federation.TestAnOfficeThatRunsAnotherIsNotItsRelayOrHolder`, `setup.TestATownMovesToASpareHostOfItsOwnOperator`.
+
+**What the first fix missed.** If a canton and its city share a name, a town that gave that name parted the city from another town that had given the city's id. A model that had not written the fix found that by reading. Such groups are now merged, which `federation.TestOperatorsThatShareANameAreOne` shows.
