@@ -102,6 +102,7 @@ Models wrote the code and this journal, and did every review and trial that it r
 | [power-cut-runs](power-cut-runs.md) | A power cut at the peak on 12 and 37 machines, of which a few are short of packets | Current |
 | [power-cut-again](power-cut-again.md) | Whether pacing made that cut worse, what the audit by holders costs at that size, and a leader on a slow machine | Current |
 | [leader-short-of-cores](leader-short-of-cores.md) | When a leader hands over for want of cores | Current |
+| [leads](leads.md) | What was seen once or only read, and is not yet a known bug | Current |
 | [doors](doors.md) | Doors as processes with no state | Current |
 | [event-cost](event-cost.md) | What each event and each packet of a small office costs, and what one process for many offices would gain | Current |
 | [voter-cost](voter-cost.md) | What a voter costs an office | Current |
