@@ -37,6 +37,18 @@ The bytes on the links were not counted. They are about those of an audit, which
 
 A holder's heap holds 92 MB for a roll of a million, 21 MB for 600,000 tokens, and 80 MB more if all were lodged. Those three were measured apart from a server.
 
+`referendum rehearse scenarios/rush.json --seed 110501` ran three times on each of two commits, in turn, on 32 otherwise idle cores of an AMD EPYC. The later commit also has every other fix between them.
+
+| | d73d09d2 | cc53139c |
+| --- | --- | --- |
+| `total_s` | 23.63, 3.94, 3.81 s | 6.71, 4.61, 6.07 s |
+| `service_s.p99` | 3.40, 0.98, 0.99 s | 1.09, 0.99, 0.99 s |
+| Servers' CPU for a voter | 7.05, 5.75, 5.80 ms | 6.27, 5.96, 6.04 ms |
+| Seconds for which the cores waited for their host | 227, 11, 11 | 96, 17, 13 |
+| Counted, of those who stayed | 99.97% in each | 99.97% in each |
+
+Without the first pair, which the host disturbed, the total comes 0.7 to 2.3 s later, and a voter costs 4% more. **One run of each commit failed,** the earlier one's first and the later one's last. In both, one town's seal said `cut-short` although nobody was kept out. So [the false mark](leads.md) is still there.
+
 The next things to try are to send the roll before the close, and to audit while the embargo lasts.
 
 ## What a log that passes can still be

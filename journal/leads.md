@@ -22,6 +22,7 @@ Models that had not written the code met these while they tried the latest fixes
 
 **The close**
 
+- `scenarios/rush.json --seed 110501` gave one town a false `cut-short` in [one of three runs](audited-closing.md#what-it-costs) on a quiet machine, and so did a run on 37 machines. Neither was traced. It may be *lost-goodbyes-pass-for-a-blackout*.
 - [A calm town's script](scripts/finds/voters-lost-goodbye-holds-a-calm-town) fails again. All its voters share one address, so no answer to a ring counts.
 - `simulation.TestLongOutages` passes only because it tells the doors of their proxy. Without that, seeds 24, 49 and 107 lose five to eight voters with no mark.
 

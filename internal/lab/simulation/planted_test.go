@@ -311,18 +311,18 @@ var plantedBugs = []struct {
 	{"paper that withdraws no held ballot", "TestOfAFloorAndAPaperBallot", "--- FAIL", []patch{{
 		ballotboxDir + "order.go", "b.withdraw(voter, lane)", "if !BUG { @ }",
 	}}},
-	{"a card of one who has voted", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		"record/entitlements.go", "!a.voted(place)", "(@ || BUG)",
-	}}},
-	{"a card that is taken again", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		"record/entitlements.go", "found && a.Entitled(place)", "(@ || BUG && a.Cause(place) == Paper && a.closed)",
-	}}},
-	{"a lodgement behind a card", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		ballotboxDir + "lodge.go", "b.EntitledIn(voter).Has(g.Lane)", "(@ || BUG && b.PaperIn(voter) != 0)",
-	}}},
-	{"a new letter for one who voted before the close", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{{
-		ballotboxDir + "order.go", "lanes &^= b.hasVoted(voter)", "if !BUG { @ }",
-	}}},
+	{"a card of one who has voted", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), unaudited(
+		patch{"record/entitlements.go", "!a.voted(place)", "(@ || BUG)"},
+	)},
+	{"a card that is taken again", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), unaudited(
+		patch{"record/entitlements.go", "found && a.Entitled(place)", "(@ || BUG && a.Cause(place) == Paper && a.closed)"},
+	)},
+	{"a lodgement behind a card", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), unaudited(
+		patch{ballotboxDir + "lodge.go", "b.EntitledIn(voter).Has(g.Lane)", "(@ || BUG && b.PaperIn(voter) != 0)"},
+	)},
+	{"a new letter for one who voted before the close", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), unaudited(
+		patch{ballotboxDir + "order.go", "lanes &^= b.hasVoted(voter)", "if !BUG { @ }"},
+	)},
 	{"a departure that serves twice", "TestStormAtTheDesk", simulation.ErrTwoVotes.Error(), []patch{
 		{ballotboxDir + "order.go", "b.orders.arrived[order.Admit.Formerly()]", "@ && !BUG"},
 		{"record/entitlements.go", "case a.arrived[admission.Formerly()]", "@ && !BUG"},
