@@ -353,4 +353,4 @@ The tests that forge or read a replica's messages (`headerSize` in two packages,
 | Test | Why it was wrong | What it demands now | Checked by another |
 | --- | --- | --- | --- |
 | `simulation.TestPlantedBugsAreCaught`, "an envelope that is opened in every batch" | With the bug the holders refuse the log, so the test failed for want of a seal before it could say that the lie works | The same words from the same test, with the holders' audit switched off by the same patch | Yes, by reading: as strict |
-| The same test's "a card of one who has voted", "a card that is taken again", "a lodgement behind a card" and "a new letter for one who voted before the close" | With these bugs the holders refuse most logs, so only a rare storm reached the words. The first then used up its three minutes in one of three runs of CI | The same words from the same storms, seeds and time, with the audit switched off by the same patch. The first is now caught in about a second | Not yet |
+| The same test's "a card of one who has voted", "a card that is taken again", "a lodgement behind a card" and "a new letter for one who voted before the close" | With these bugs the holders refuse most logs, so only a rare storm reached the words. The first then used up its three minutes in one of three runs of CI | The same words from the same storms, seeds and time, with the audit switched off by the same patch. The first is now caught in about a second | Yes, by reading: as strict |
